@@ -56,7 +56,7 @@ class Folder:
             if first + 2 * LINES_IN_FILE > MARKS:
                 return
             if "chats" in self._features and at % 4 == 0:
-                name, lines = f"c{first}.jsonl", self._chats()
+                name, lines = f"c{first}.vouched.jsonl", self._chats()
             elif "feedback" in self._features and at % 4 == 1:
                 name, lines = f"f{first}.jsonl", self._feedback()
             else:

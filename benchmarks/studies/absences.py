@@ -234,7 +234,9 @@ def _write_lone(corpus: Path, folder: Path, pattern: Pattern) -> None:
         facts = pattern.facts(draws, office) if pattern.facts else facts
         write_texts(folder / "offices" / office / "notes.jsonl", [prose.pop() for _ in range(8)])
         others = pattern.others(draws, " ".join(prose[:50]).split())
-        write_chats(folder / "offices" / office / "chats.jsonl", facts + others)
+        write_chats(folder / "offices" / office / "facts.vouched.jsonl", facts)
+        if others:
+            write_chats(folder / "offices" / office / "chats.jsonl", others)
         asked += facts + others[:LONE_ASKED]
     (folder / "test.json").write_text(json.dumps(asked))
 

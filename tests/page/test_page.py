@@ -117,11 +117,12 @@ def test_text_from_files_and_servers_stays_text(page, markup):
     (page.data / name).mkdir()
     report = Report({markup: 1}, excluded=[markup], idle_patterns=[markup])
     report.skip(markup, markup, markup)
+    report.count_chats(markup, 1, 3)
     page.post("save-names", names=markup, keep_words=f"</textarea>{markup}")
     job = replace(SETTINGS.job, model=Model(name=markup))
     page.checked(
         Announced(replace(SETTINGS, job=job)),
-        Read(report, [("person", markup, 1)]),
+        Read(report, [("person", markup, 1)], {markup: [markup]}),
         Passage(markup, False),
         Finding("FAILED", "files", markup),
     )
@@ -129,6 +130,7 @@ def test_text_from_files_and_servers_stays_text(page, markup):
     shown = [page.get("review", tab=tab, find="<img") for tab in tabs]
     for answer in *shown, page.get("overview"), page.get("names"), page.get("choose", typed=markup):
         assert "&lt;img src=x" in answer.text and "<img src=x" not in answer.text
+    assert "Short answers that stand alone: 3." in shown[0].text and "not judged" in shown[2].text
     assert "a &amp; &#39;b&#39; {{7}}" in page.get("documents").text
 
 

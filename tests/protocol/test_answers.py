@@ -10,6 +10,7 @@ from splitlap.operator.monitoring import words
 from splitlap.protocol.answers import MOST_PASSES, Check, Count, standing, with_check
 from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.handover import hand_over
+from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import ToShard
 from splitlap.protocol.leader.findings import by_office
 from splitlap.protocol.leader.overview import overview
@@ -140,8 +141,9 @@ def marks(right, loss=1, answers=40):
     return Marks(None, chats, Totals(right, answers, 0, 0, 1), missed=answers - right)
 
 
-def chatting(names="abc"):
-    leader = leader_with(scored(History(), 0, len(names), **at(4, names)), 1, names)
+def chatting(names="abc", leader=None):
+    leader = leader or leader_with(scored(History(), 0, len(names), **at(4, names)), 1, names)
+    leader.set_roster(frozenset(names))
     leader.directory.owners, leader.directory.scorers = at("server", names), set(names)
     leader.directory.texts = at(Texts(chat_batches=1), names)
     for name in names:
@@ -199,6 +201,15 @@ def test_half_right_is_not_learnt_and_the_card_names_any_wrong_answer():
     commit = Commit(verdict=_verdict(Commit(), leader.history, 1, leader.handover))
     named = commit.unlearnt(leader.measures.record)
     assert {office: own.state for office, own in named.items()} == {"b": "stuck", "c": "stuck"}
+
+
+def test_so_is_an_office_that_taught_the_starting_model_and_takes_no_part():
+    first = chatting()
+    job = replace(first.job, model=replace(first.job.model, start_offices=("a", "earlier")))
+    leader = chatting(leader=Leader(job, 1, first.measures.record, 2, ["server"], "model", 0))
+    assert "have not checked it: earlier." in ended(leader, a=40, b=40, c=40).notice
+    commit = Commit(verdict=_verdict(Commit(), leader.history, 1, leader.handover))
+    assert [*commit.unlearnt(leader.measures.record)] == ["earlier"]
 
 
 def test_every_office_that_has_not_checked_the_model_is_named():

@@ -232,7 +232,8 @@ def _files(options: OfficeOptions, model: Path, job: Job, codec: Codec) -> tuple
     if is_refused and known and may_split_otherwise(job, snapshot.digest):  # as `client` does
         snapshot = office_snapshot(options, model, job, keep=False, choice=choice_in(known.digest))
         is_refused = _joined_with_other_text(snapshot, known)
-    tell(Read(snapshot.report, [(*each, n) for each, n in snapshot.replaced.most_common()]))
+    replaced = [(*each, n) for each, n in snapshot.replaced.most_common()]
+    tell(Read(snapshot.report, replaced, snapshot.altered))
     tell_each(Passage(each.marked, each.held_out) for each in snapshot.sequences(model))
     size = 0 if kept else snapshot.size
     own = snapshot.account(job.train.epochs)

@@ -25,6 +25,7 @@ class Finding(Struct, frozen=True, tag=True):
 class Read(Struct, frozen=True, tag=True):
     report: Report
     replaced: list[tuple[str, str, int]] = []  # kind, original and count; only for a new snapshot
+    altered: dict[str, list[str]] = {}  # likewise: those of each plain chat, by its place
 
 
 class Passage(Struct, frozen=True, tag=True):

@@ -83,8 +83,10 @@ class Review:
                     self.findings.append(news)
             case Passage():
                 self.passages.add(news)
-            case Read(report, replaced):
+            case Read(report, replaced, altered):
                 self.lists, self.report = _lists(report, replaced), report
+                for place, words in altered.items():
+                    self.lists["names"].append(Row("; ".join(words), f"so {place} is not judged"))
 
     @property
     def failures(self) -> list[Finding]:

@@ -20,6 +20,7 @@ class CheckBook(Ranking, frozen=True):
     departed: tuple[str, ...] = ()  # they have left the job, so cannot score
     checks: dict[str, tuple[Check, ...]] = field(default_factory=dict)  # by each teacher of chats
     without_rounds: tuple[str, ...] = ()  # those of them that cannot teach their chats again
+    ancestors: tuple[str, ...] = ()  # the offices that taught the job's starting model
 
     def standings(self, weights_from: int) -> dict[str, Standing]:
         """Tells how far those weights have learnt the answers of each office that teaches chats."""
@@ -52,6 +53,10 @@ class CheckBook(Ranking, frozen=True):
         standings = self.standings(self.row(checkpoint).same_as or checkpoint).items()
         return {x for x, own in standings if own.state != "unchecked" and own.has_vouched}
 
+    def teachers(self, model: Candidate) -> set[str]:
+        """A job may undo what its starting model knew, so that model's teachers count too."""
+        return {x for x, steps in model.steps.items() if steps}.union(self.ancestors)
+
     def unchecked(self, model: Candidate) -> set[str]:
         """Names each office that taught those weights and has not checked them, though it can."""
         same = {model.number, model.same_as or model.number}
@@ -59,8 +64,8 @@ class CheckBook(Ranking, frozen=True):
         heard = {x for n in same for x in (*self.row(n).scores, *self.marks.get(n, {}))}
         heard = {x for x in heard if x not in standings}
         heard |= {x for x, own in standings.items() if own.state != "unchecked"}
-        taught = {x for x, steps in model.steps.items() if steps}
-        able = {*self.checkers, *standings}
+        taught = self.teachers(model)
+        able = {*self.checkers, *standings, *(taught - model.steps.keys())}
         if self.batches:
             able |= taught.difference(self.non_scorers)
         return (taught & able) - heard

@@ -10,6 +10,7 @@ from math import inf, log
 
 from msgspec.structs import replace
 
+from splitlap.job import UNNAMED
 from splitlap.protocol import marks
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.answers import Standing
@@ -20,6 +21,7 @@ from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import KeepScores, ToShard
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Account, Record, count_unsent
+from splitlap.protocol.removal import inherited
 from splitlap.protocol.rounds import RoundBook
 from splitlap.protocol.scorecard import Scorecards, scorecards
 from splitlap.protocol.scores import but, speak_for
@@ -49,7 +51,10 @@ class Evaluator:
     ) -> None:
         self.core, self.servers, self.directory, self.measures = core, servers, directory, measures
         self._start = start = measures.record
-        self.history = start.history.with_batches(measures.job.train.scored_batches)
+        history = start.history.with_batches(measures.job.train.scored_batches)
+        self.history = replace(
+            history, ancestors=tuple(sorted(inherited(measures.job) - {UNNAMED}))
+        )
         self._rose_at = self.history.rose_at  # the first of this turn's scores that rose
         self.loss_rose = self.history.diverged and not measures.crew.turns.are_taken
         self._start_was_scored = start.history.latest_checkpoint == start.trained > 0

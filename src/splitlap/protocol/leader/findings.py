@@ -62,7 +62,7 @@ def in_doubt(model: Handover, job: Job, has_ended: bool) -> str:
 def by_office(history: History, model: Candidate) -> str:
     """Names every such office, however small it is and however many there are."""
     standings = history.standings(model.same_as or model.number)
-    taught = {x: own for x, own in standings.items() if model.steps.get(x)}
+    taught = {x: standings[x] for x in history.teachers(model) & standings.keys()}
     figures = {x: f"{x} ({own.in_figures})" for x, own in taught.items() if own.falls_short}
 
     def in_state(*states: AnswerState) -> list[str]:

@@ -206,8 +206,8 @@ class Commit(Struct, frozen=True, kw_only=True):
         """Names those whose answers that checkpoint lacks, and those who did not check it."""
         history = self._history(record)
         standings = history.standings(record.weights_from)
-        taught = ((x, own) for x, own in standings.items() if record.candidate.steps.get(x))
-        wrong = {x for x, own in taught if own.falls_short}
+        taught = history.teachers(record.candidate) & standings.keys()
+        wrong = {x for x in taught if standings[x].falls_short}
         named = sorted(wrong | history.unchecked(record.candidate))
         return {office: standings.get(office, Standing()) for office in named}
 

@@ -1,0 +1,45 @@
+# Vouching, and the census of an office's chats
+
+## The problem
+
+One guess, whether an answer was *fixed*, decided both what an office reported and what its rounds repeated. Independent tests of 0.5.0 showed it wrong both ways. When it said yes to 24 letters of one form, the export gave 22 clients' illnesses and settlements. When it said no, nine cases ended as "learnt, 0 wrong" with wrong answers.
+
+| guess that was tried before | how it failed |
+|---|---|
+| Near the right wording ([verdict-by-office](verdict-by-office.md)) | In a form letter, the few wrong tokens are the secrets. |
+| Short, in a short chat ([lessons](lessons.md)) | A confidence is as short as a fee. A system prompt makes a fee long. |
+| States a fact, by its words ([long-answers](long-answers.md)) | "The baker owes $4,300" states a fact too. |
+
+A lone fee and a lone confidence have the same shape, so no further rule was tried.
+
+## The decision
+
+**What is repeated** is the office's choice, made when its text is read: `records/vouching.py`. A wrong fee is named and can be mended. A leak to 399 offices cannot be taken back.
+
+| way to vouch for a file | verdict |
+|---|---|
+| An option with a pattern | `client`, `check`, `preview`, `evaluate`, the page and `run` would each need it, and a restart that forgot it would change the split. |
+| A file of patterns, like `.splitlapignore` | Hidden, and hard to make on Windows. |
+| A folder called `vouched` | Accounts have such folders already. |
+| **`.vouched` in the name** | Chosen. Every command sees it, it moves with the file, and a reread notices it. |
+
+Two rows that only share their first turns do not vouch for those. Logs with a row for each turn, and exports with branches, would otherwise vouch for every opening.
+
+A chat whose *question* has a replaced word may be repeated if its answer has none, since labels of cases with names in them need rounds too. It is still not judged.
+
+**What is reported** is a `Census` of the folder's chats. The snapshot has a *roll* of them all, with the documents that teach each, so a chat that was lost, skipped or not replayed still counts. Held-out chats are asked too. To count them as not judged would have named every office that teaches labels.
+
+A check sends at most 64 micro-batches, as before. After 12 it goes on only while that could change the office's state. So letters cost what they did, and running out of room can only deny "learnt".
+
+The states keep their names, since offices of 0.5.0 decode them. `marking.is_near` stays for the warning beside held-out and test scores, and decides nothing.
+
+## Recital in chats
+
+Unvouched chats are counted apart from prose, so that neither dilutes the other, and a short answer is one passage. Two things are not tried, since sound models give them: phrases with a token of the question, as in a form that is filled in, and any chat after only one pass, as when a date is put into another format. After several passes, answers that follow from their questions in that way can still look recited. Their file must then be vouched for.
+
+## Costs
+
+- Lone facts get no rounds until they are vouched for. `check` and the page say how many there are.
+- An office with letters is never "learnt", and every ending names it.
+- Snapshots have format 2. One of format 1 vouches by the answers that two of its chats share, until a reread. It did not record where words were replaced, so if any was, its chats are not judged for the rest of that job.
+- A split that the new rule changes has a second mark in its digest, so a lost disk still repeats 0.5.0's draw.
