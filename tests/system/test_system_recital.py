@@ -1,4 +1,4 @@
-"""A model that has learnt an office's notes by heart is kept back, and vouched answers do not count."""
+"""A model that has learnt an office's text by heart is kept back. Vouched answers do not count."""
 
 import json
 from random import Random
