@@ -65,6 +65,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 - [What release 0.5 learns, and two misses that stay](what-the-release-learns.md)
 - [Answers under each pattern of absence](answers-by-pattern.md)
+- [Vouching, and the census of an office's chats](vouching.md)
 - [Long answers, large offices and late pupils](long-answers.md)
 - [Lessons: what an office sends in a round](lessons.md)
 - [A lagging step is deferred, not shortened](deferred-steps.md)

@@ -381,3 +381,17 @@ A tester who wrote none of them read these, from daea5802 to c0741fdf.
 | `benchmarks/record`: `_require_lags` | Leaves out a lag whose change is over four times the error, after a false alarm in seed 27 | **looser**: wrong lags that nearly cancel are missed |
 
 After that reading, no fault test was changed or deleted. In test_statements, which is new in this release, an expected failure was narrowed and two examples of advice were reworded to fit the rule for policies.
+
+## With vouching
+
+No fault, limit, timing or seed changed. Each of these awaits its independent check.
+
+| test or benchmark | change |
+|---|---|
+| test_system_fixed_answers (`..._only_one_chat_has...`), test_system_recital, test_lessons, test_chat_table, `benchmarks/record`, `studies/absences` (the lone patterns) | They teach lone facts, whose files now have `.vouched` in their names. |
+| test_system_answer_verdict: the contradiction | The office of free-form chats must now be named, and still gets no round. |
+| test_answers | Noisy labels end as "stuck", and not "learnt". Wrong unseen chats ask for no round. The two tests of free-form and unseen answers became one of the census. |
+| simulator/answers | Offices send a census, and one of free-form chats vouches for none. |
+| test_statements, `studies/long_facts`, and the tests of fixed, reworded and free-form answers in test_chat_table, test_marking and test_lessons | Deleted with the guess that they tested. test_vouching replaces them, and the expected failure for short free-form answers. |
+| test_lone_answers, test_families | Back to 0.5.0's, with its rule for holding out. One patch follows the code. |
+| test_long_chats | It lists the taught chats, since the table now has the held-out ones too. |
