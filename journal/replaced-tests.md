@@ -390,7 +390,7 @@ No fault, limit, timing or seed changed. Each of these awaits its independent ch
 |---|---|
 | test_system_fixed_answers (`..._only_one_chat_has...`), test_system_recital, test_lessons, test_chat_table, `benchmarks/record`, `studies/absences` (the lone patterns) | They teach lone facts, whose files now have `.vouched` in their names. |
 | test_system_answer_verdict: the contradiction | The office of free-form chats must now be named, and still gets no round. |
-| test_answers | Noisy labels end as "stuck", and not "learnt". Wrong unseen chats ask for no round. The two tests of free-form and unseen answers became one of the census. |
+| test_answers, test_rounds (noise and contradiction) | Noisy labels end as "stuck", and not "learnt". Wrong unseen chats ask for no round. The two tests of free-form and unseen answers became one of the census. |
 | simulator/answers | Offices send a census, and one of free-form chats vouches for none. |
 | test_statements, `studies/long_facts`, and the tests of fixed, reworded and free-form answers in test_chat_table, test_marking and test_lessons | Deleted with the guess that they tested. test_vouching replaces them, and the expected failure for short free-form answers. |
 | test_lone_answers, test_families | Back to 0.5.0's, with its rule for holding out. One patch follows the code. |

@@ -93,7 +93,7 @@ def test_a_rounds_rate_falls_from_the_top_and_only_a_long_one_has_a_lag(monkeypa
 def test_noise_and_contradiction_end_when_rounds_gain_nothing_and_block_nobody():
     result = run("noisy", "contradicted")
     assert rounds_of(result) == {"client-1": 2, "client-2": 2}
-    assert states(result) == ["learnt", "stuck"]
+    assert states(result) == ["stuck", "stuck"]
     assert not result.status.is_doubted
 
 
