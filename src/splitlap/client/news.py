@@ -25,6 +25,7 @@ class Finding(Struct, frozen=True, tag=True):
 class Read(Struct, frozen=True, tag=True):
     report: Report
     replaced: list[tuple[str, str, int]] = []  # kind, original and count; only for a new snapshot
+    altered: dict[str, list[str]] = {}  # likewise: those of each plain chat, by its place
 
 
 class Passage(Struct, frozen=True, tag=True):
@@ -57,8 +58,8 @@ class Progress(Struct, frozen=True, tag=True):
 class Scored(Struct, frozen=True, tag=True):
     loss: float | None  # on held-out text
     loss_before: float | None
-    right: int  # in a sample of the answers that it teaches
-    fixed: int
+    right: int
+    fixed: int  # all of its chats. Pages have stored this name
 
 
 News = Finding | Read | Passage | Announced | Withdrawn | Unreachable | Busy | Progress | Scored
