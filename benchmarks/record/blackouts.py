@@ -1,4 +1,4 @@
-"""Restarts all servers at once, so that only offices can open a checkpoint's waiting sum."""
+"""Restarts all servers at once, so that only a checkpoint has the sums that were waiting."""
 
 import shutil
 import time
@@ -6,12 +6,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
-from safetensors.torch import load_file
-
 from benchmarks.record.cluster import Cluster, SetUpError, say, wait_for
 from benchmarks.record.features import FIRST_OFFICE, OFFICES, servers
-from benchmarks.record.locks import FILE
-from benchmarks.record.record import rows
 
 AWAY_SECONDS = 10
 STEPS_WITHOUT_FIRST = 2  # of the shared block
@@ -36,7 +32,7 @@ class Blackouts:
             treat_offices(lambda way=way: self._restart_servers(way))
 
     def _run_without_first(self) -> None:
-        """The one office that has come is away, and the others have never had the sum's key."""
+        """The one office that has come is away, and the job has never seen the others."""
         cluster = self._cluster
         self._restart_servers("kill", FIRST_OFFICE)
         for office in (x for x in OFFICES if x != FIRST_OFFICE):
@@ -78,7 +74,7 @@ class Blackouts:
         cluster.relays.cut -= ends
 
     def _invite_anew(self, restart: Callable[[], None]) -> None:
-        """One office comes back with an empty disk. Then one with a new invite has the only key."""
+        """One office comes back with an empty disk. Then one with a new invite teaches alone."""
         cluster = self._cluster
         empty, renewed, *others = self._draw.sample(OFFICES, len(OFFICES))
         cluster.relays.cut |= (ends := {frozenset([office]) for office in others})
@@ -101,7 +97,7 @@ class Blackouts:
 
     def _restart_servers(self, way: str, *doomed_offices: str) -> None:
         cluster = self._cluster
-        wait_for(self._has_saved_a_sum, 30)
+        self._saves_more()
         cluster.note("fault", node="all servers", what=way)
         if way == "backup":
             self._stop_and_back_up()
@@ -118,14 +114,6 @@ class Blackouts:
             self._insist("resume", "cluster")
         if not wait_for(lambda: self._starts() - before or self._has_ended(), 180):
             raise SetUpError(f"the servers did not begin again: {self._status()['notice']}")
-
-    def _has_saved_a_sum(self) -> bool:
-        """None waits just after a step."""
-        folder = self._cluster.folder
-        events = (x for log in folder.glob("s?.state/events.jsonl") for x in rows(log))
-        last = max((x["checkpoint"] for x in events if x["event"] == "commit"), default=0)
-        states = map(load_file, folder.glob(f"seen/{last:08}-*/{FILE}"))
-        return any("waiting" in state and state["waiting"][1] for state in states)
 
     def _starts(self) -> set[str]:
         return {file.name for file in (self._cluster.folder / "tap").glob("start-*.pt")}

@@ -2,9 +2,9 @@
 
 from benchmarks.record.history import check_history
 from benchmarks.record.lines import check_lines
-from benchmarks.record.locks import check_locks
 from benchmarks.record.offices import check_offices
 from benchmarks.record.record import Findings, Record, saved_in
+from benchmarks.record.sums import check_sums
 from benchmarks.record.texts import CANARY
 from benchmarks.record.weights import check_weights
 
@@ -82,7 +82,7 @@ def check(record: Record, is_quick: bool = False) -> Findings:
         each(record, findings)
     if not is_quick:
         check_disks(record, findings)
-        check_locks(record, findings)
+        check_sums(record, findings)
         if record.starts[min(record.starts)]["job"]["wire"]["codec"] == "fp32":
             check_weights(record, history, findings)
     return findings

@@ -11,7 +11,7 @@ from random import Random
 from benchmarks.record import features as f
 from benchmarks.record.cluster import Cluster, SetUpError, say, wait_for
 from benchmarks.record.faults import TRAINING, Faults
-from benchmarks.record.locks import FILE
+from benchmarks.record.sums import FILE
 from benchmarks.record.texts import Folder, write_model
 
 

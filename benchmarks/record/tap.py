@@ -103,8 +103,6 @@ def tap_messages() -> None:
         if kind in ("Block", "Activation", "Recalled", "Contribution"):
             payload = bytes(message.payload)
             fields |= {"digest": digest(payload), "sample": payload[len(payload) // 8 :][:32].hex()}
-        if kind == "Hello":
-            fields["secret"] = message.secret.hex()
         put(kind, link=channel.tapped_as, way=way, fields=fields)
 
     @around(Channel, "send")
@@ -161,8 +159,8 @@ def tap_server() -> None:
     from splitlap.learning.optimizer import BlockOptimizer
     from splitlap.learning.screening import ContributionScreen
     from splitlap.protocol import generation
+    from splitlap.server import engine
     from splitlap.server.lanes import Lane
-    from splitlap.server.locked_sums import LockedSums, count_locked
     from splitlap.server.member import Member
 
     if os.environ["RECORD_LARGE"]:
@@ -187,7 +185,6 @@ def tap_server() -> None:
         place["is_handed_on"] = member.is_handed_on = bool(
             order.salvage and order.salvage.is_planned
         )
-        place["seed"] = order.secret.hex()  # of the key to its sums
         put("Start", generation=order.generation, job=job, **bounds, **place)
 
     @around(Member, "_step")
@@ -196,6 +193,7 @@ def tap_server() -> None:
             signal.raise_signal(signal.SIGSTOP)
         original(member, step)
         fields = {"merge": step.close.merge, "trails": member._served_ages[0]}
+        fields["is_saved"] = step.close.barrier is not None
         fields["predicts"] = bool(member.shard.pipeline.max_lag)
         put("Close", generation=member.generation, **member.closed, **fields)
         member.closed["version"] += 1
@@ -208,15 +206,13 @@ def tap_server() -> None:
             thread.step = f"{side}-{member.generation}-{next(member.steps[side])}"
             return original(member, *given)
 
-    @around(LockedSums, "open")
-    def open_sums(original, sums):
-        def closed() -> list[str]:
-            return [name for name, state in sums._closed.items() if count_locked(state)]
-
-        before, opened = closed(), original(sums)
-        if before:
-            put("Opening", step=thread.step, before=before, after=closed())
-        return opened
+    @around(engine, "fit_to_save")
+    def fit_to_save(original, start, at, order, *more):
+        thread.step = f"client-{order.generation}-0"
+        try:
+            return original(start, at, order, *more)
+        finally:
+            del thread.step
 
     @around(BlockOptimizer, "change")
     def change(original, optimizer, gradient, *more, **keys):

@@ -7,10 +7,11 @@
 3. No other lag may explain the servers' sum far better. Where the weights move slowly, a wrong lag
    changes a sum by less than the tolerance, though by far more than rounding.
 4. Each held-out loss that an office reported must be that of the rebuilt weights.
+5. No trip's gradient may be left to wait at a checkpoint, so the export has them all.
 """
 
 import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from dataclasses import dataclass, field
 
 import torch
@@ -18,7 +19,6 @@ from safetensors.torch import load_file
 
 from benchmarks.record.history import History, Pass
 from benchmarks.record.lines import marks_of, tokens_of
-from benchmarks.record.locks import key_bearers, unlocked
 from benchmarks.record.record import Findings, Record
 from benchmarks.record.stock import Stock, Tensors, emphases
 
@@ -60,7 +60,7 @@ class Sum:
     lengths: list[float] = field(default_factory=list)
     tokens: dict[int, list[int]] = field(default_factory=dict)  # of each gradient, by layer
     error: Tensors = field(default_factory=dict)  # what the optimizer was given, less the total
-    halves: int = 0  # offices' own, in a sum of the shared block
+    trips: int = 0  # that it has a part of, in a sum of the shared block
 
     def add(self, gradient: Tensors, tokens: int) -> None:
         for layer in set(map(layer_of, gradient)):
@@ -68,13 +68,6 @@ class Sum:
         if own := length(gradient):
             self.total = plus(self.total, gradient)
             self.lengths.append(own)
-
-    def join(self, other: "Sum") -> None:
-        self.total = plus(self.total, other.total)
-        self.lengths += other.lengths
-        self.halves += other.halves
-        for layer, tokens in other.tokens.items():
-            self.tokens.setdefault(layer, []).extend(tokens)
 
 
 class Replay:
@@ -92,11 +85,7 @@ class Replay:
         self._merges = 0
         self._by_merge: dict[int, list[tuple[Tensors, int]]] = defaultdict(list)
         self._waiting = Sum()  # for a step of the shared block
-        self._locked: dict[str, Sum] = {}  # by their key's name
-        self._locked_at: dict[str, int] = {}  # the merge
-        self._openings = {row["step"]: row for row in record.tapped("Opening")}
-        self._unopened = 0  # micro-batches
-        self._halves: Counter[int] = Counter()  # by merge
+        self._trips: dict[int, int] = defaultdict(int)  # by the merge that their halves join
         self._scores = list(record.scores())
         self._shortest_step = torch.inf
         self._closes = {(x["generation"], x["version"]): x for x in record.tapped("Close")}
@@ -108,6 +97,8 @@ class Replay:
         record = self._record
         for generation in sorted(record.starts):
             undone = self._undone_before(generation)
+            if not self._step_salvaged_sum(generation):
+                undone = plus(undone, self._shards(f"client-{generation}-0")[1])
             for file in (record.path / "tap").glob(f"start-{generation}-*.pt"):
                 weights = plus(self._read(file.stem), undone, -1)
                 self._require_same(weights, "saved: resumed from other weights", file)
@@ -115,26 +106,27 @@ class Replay:
         exported = load_file(record.path / "export" / "adapter_model.safetensors")
         exported = {name.removeprefix("base_model.model."): x for name, x in exported.items()}
         self._require_same(exported, "weights: the export is not the sum of the steps")
-        self._require_last_sums()
 
-    def _require_last_sums(self) -> None:
-        findings, waiting = self._findings, {}
-        for state in unlocked(self._record, findings):
-            own = {x.removeprefix("waiting/"): state[x] for x in state if x.startswith("waiting/")}
-            waiting = plus(waiting, own)
-            if "waiting" in state:
-                findings.counts["client halves left waiting"] += int(state["waiting"][1])
-        for locked in self._locked.values():
-            self._waiting.join(locked)
-            self._unopened += locked.halves
-        findings.counts["client halves never opened"] = self._unopened
-        notice = self._record.end["status"]["notice"] or ""
-        told = re.search(r"layers lack ([\d,]+) of", notice)
-        is_told = int(told[1].replace(",", "") if told else 0) == self._unopened
-        findings.require(
-            is_told, "complete: the ending miscounts lost sums", self._unopened, notice
-        )
-        self._require_sum(waiting, self._waiting, "client", "the last checkpoint's waiting sum")
+    def _step_salvaged_sum(self, generation: int) -> bool:
+        """Survivors step what waits before they save it. Tells whether that lives on."""
+        start, end = self._record.starts[generation], self._record.ends[generation]
+        later = [x for each, x in self._record.starts.items() if each > generation]
+        is_committed = not later or later[0]["checkpoint"] > start["checkpoint"]
+        if not is_committed or end["version"] < start["version"] or start["is_handed_on"]:
+            return False
+        step = self._step("client", generation, 0, self._waiting)
+        self._shared[self._merges] = plus(self._shared[self._merges], step)
+        if step:
+            self._findings.counts["salvaged sums stepped"] += 1
+            self._waiting = Sum()
+        self._require_none_waiting(start["generation"])
+        return True
+
+    def _require_none_waiting(self, where: object) -> None:
+        """Anchors alone may be left out."""
+        what = "complete: a checkpoint's weights lack client halves"
+        self._findings.require(not self._waiting.trips, what, where, self._waiting.trips)
+        self._waiting = Sum()
 
     def _undone_before(self, generation: int) -> Tensors:
         """Adds up the steps that a generation began with, and that a later rollback undid."""
@@ -178,6 +170,8 @@ class Replay:
                 self._findings.require(False, "complete: a version with no step", close)
             if close["merge"]:
                 self._merge(generation)
+                if close["is_saved"]:
+                    self._require_none_waiting(close)
                 self._require_scores((generation, self._merges))
             server = (
                 plus(scaled(self._server, 2), before, -1) if close["predicts"] else self._server
@@ -243,7 +237,7 @@ class Replay:
                 (scaled(served, weight / max(emphasis)), tokens)
             )
         if each.merge:
-            self._halves[each.merge] += 1
+            self._trips[each.merge] += 1
             contribution = self._evened(self._layers(plain, 0, own))
             self._by_merge[each.merge].append((scaled(contribution, each.share), tokens))
 
@@ -263,31 +257,13 @@ class Replay:
 
     def _merge(self, generation: int) -> None:
         self._merges += 1
-        self._open_sums(generation)
-        self._waiting.halves += self._halves[self._merges]
+        self._waiting.trips += self._trips.pop(self._merges, 0)
         for gradient, tokens in self._by_merge.pop(self._merges, []):
             self._waiting.add(gradient, tokens)
         step = self._step("client", generation, self._merges, self._waiting)
         self._shared[self._merges] = plus(self._shared[self._merges - 1], step)
         if step:
-            self._unopened += sum(each.halves for each in self._locked.values())
-            self._waiting, self._locked = Sum(), {}
-
-    def _open_sums(self, generation: int) -> None:
-        """A sum that a generation starts with joins once it is opened, unless a step came first."""
-        if not (opening := self._openings.get(f"client-{generation}-{self._merges}")):
-            return
-        record, findings = self._record, self._findings
-        for name in set(opening["before"]) - self._locked.keys():
-            self._locked[name], self._waiting = self._waiting, Sum()
-            self._locked_at[name] = self._merges - 1
-        for name in self._locked.keys() - set(opening["after"]):
-            findings.counts["sums opened"] += 1
-            self._waiting.join(self._locked.pop(name))
-        for name in self._locked:
-            findings.counts["merges beside a locked sum"] += 1
-            bearers = key_bearers(record, opening, self._locked_at[name])
-            findings.require(not bearers, "saved: a sum stayed locked", opening["step"], bearers)
+            self._waiting = Sum()
 
     def _step(self, side: str, generation: int, number: int, wanted: Sum) -> Tensors:
         """Checks what the servers gave their optimizers, and returns the change."""

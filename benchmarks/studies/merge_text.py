@@ -11,6 +11,9 @@ as late in a job, when the mean is learnt and hides nothing.
 With a weight, the passages are as heavy as anchors are. That is the worst that an anchor can be:
 an answer that was learnt for certain, and is wholly forgotten. With `--anchors` they are anchors of
 prose: they pull the base model to one that was taught them once.
+
+With `--filled`, a merge that lacks its cover is stepped as a checkpoint's is, with noise for the
+rest. With `--unshaped` it is the job's first, so the optimizer has no scales to shape that noise by.
 """
 
 import json
@@ -91,7 +94,7 @@ class Merges:
         self._layout = Layout.of(self._raw(0))
         self._learnt = Learnt(self._layout, self._job)
         self._optimizer = BlockOptimizer(self._layout, self._job, shared=True)
-        for first in EARLIER[::EARLIER_SIZE]:
+        for first in () if study.options.unshaped else EARLIER[::EARLIER_SIZE]:
             self._step(self._noise(range(first, first + EARLIER_SIZE)), EARLIER_SIZE)
         self._state = self._optimizer.state()
 
@@ -103,15 +106,16 @@ class Merges:
         for first in (0, OWN):
             self._optimizer.load(self._state)
             theirs = (weight * self._evened(number) for number in range(first, first + own))
-            change = self._step(sum(theirs, rest), size)
+            real = min(1, size / self._job.fewest_merged) if self._study.options.filled else None
+            change = self._step(sum(theirs, rest), size, real)
             told = self._study.codec.encode_news(torch.zeros_like(change), change)[1]
             changes.append({x: self._focused(x, up) for x, up in self._layout.views(told).items()})
         return changes
 
-    def _step(self, total: Tensor, size: int) -> Tensor:
+    def _step(self, total: Tensor, size: int, real: float | None = None) -> Tensor:
         tokens, batches = size * self._job.train.length, size / self._study.batch
         step = shared_step(self._job, 0, tokens, batches, 3, self._study.base.width)
-        return self._optimizer.change(total, step)
+        return self._optimizer.change(total, step, real=real)
 
     def _raw(self, number: int) -> dict[str, Tensor]:
         return {x: up[:, : self._rank].float() for x, up in self._passages.gradient(number).items()}

@@ -15,7 +15,7 @@ from wheels import ROOT
 from splitlap.lab.notes import write_case_notes
 from splitlap.wire.connect import RELEASE
 
-COMMITS = {"0.4.0": "e79c7379"}
+COMMITS = {"0.4.0": "e79c7379", "0.5.0": "daea5802"}
 SERVERS, OFFICES = ["s0", "s1"], ["client-0", "client-1"]
 
 

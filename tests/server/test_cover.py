@@ -63,7 +63,7 @@ def test_sgd_steps_only_on_a_full_cover_and_leaves_no_micro_batch_out(trips):
         before, weights = weights, replica.step(1, done / trips, merging=Merging())
         sizes.append(round(float((before - weights)[0])))
         state = replica.optimizer_state()
-    assert holds_sum(job, SimpleNamespace(client_optimizer=state))
+    assert holds_sum(SimpleNamespace(client_optimizer=state))
     last = replica.step(1, 1, merging=Merging(is_last=True))
     steps = [*filter(None, sizes), round(float((weights - last)[0]))]
     assert job.fewest_merged == 16 and sum(steps) == trips

@@ -12,7 +12,7 @@ from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.layout import Learnt, is_a
 from splitlap.learning.model import initial_weights
 from splitlap.server.collective import Collective
-from splitlap.server.replica import Replica
+from splitlap.server.replica import Merging, Replica
 
 COMMON, VOCABULARY, LENGTH, RANK, LAYERS = 400, 2000, 32, 32, 4
 RARE_IN_A_MICRO_BATCH, VICTIMS = 8, 8
@@ -33,6 +33,8 @@ def model(tmp_path_factory):
 
 
 class Cooperative:
+    merging = None
+
     def __init__(self, model, folder, cut, a_learns=False, settings=()):
         torch.manual_seed(cut)
         job = Job(
@@ -70,7 +72,7 @@ class Cooperative:
         _, back = graph.backward(self.client.loss(output, ids[:, 1:])[1], need_weights=False)
         for (_, tape), own in zip(forward, back.split(1), strict=True):
             self.merger.accumulate(self.learnt.evened(self.client.backward(tape, own)), LENGTH, 1)
-        return self.merger.step(batch=64, progress=0) - old
+        return self.merger.step(batch=64, progress=0, merging=self.merging) - old
 
     def scores(self, change, of_a):
         """Of each rare token, by the second and by the fourth moment of its trace."""
@@ -137,6 +139,23 @@ def test_where_a_learns_neither_its_steps_nor_the_merges_of_b_show_them(model):
     hidden = int(cooperative.job.tokens_to_hide(256) / LENGTH) + 1
     assert cooperative.best_attack(cooperative.job.fewest_merged) < CHANCE
     assert cooperative.best_attack(hidden, of_a=True) < CHANCE
+
+
+@pytest.mark.parametrize("after", [0, None], ids=["first", "later"])
+@pytest.mark.parametrize("of_a", [False, True])
+def test_a_lone_micro_batch_that_a_checkpoint_steps_shows_no_more(model, after, of_a):
+    cooperative = Cooperative(*model, 2, a_learns=of_a)
+    cooperative.merging = Merging(steps_all=True)
+    assert cooperative.merge(cooperative.text(1)).any()
+    assert cooperative.best_attack(1, after, of_a) < CHANCE
+
+
+@pytest.mark.parametrize("of_a", [False, True])
+def test_it_is_the_noise_that_hides_it(model, monkeypatch, of_a):
+    monkeypatch.setattr("splitlap.learning.optimizer.filled", lambda stack, *_: stack)
+    cooperative = Cooperative(*model, 2, a_learns=True)
+    cooperative.merging = Merging(steps_all=True)
+    assert cooperative.best_attack(1, of_a=of_a) > CHANCE
 
 
 WHOLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only LoRA is hidden")

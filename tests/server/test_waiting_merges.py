@@ -6,7 +6,6 @@ from types import SimpleNamespace
 
 import pytest
 import torch
-from msgspec import structs
 from tier_helpers import on_tier
 
 from splitlap.job import Job, Model, OwnCut, Train, Wire
@@ -87,16 +86,19 @@ def test_stops_drop_no_gradient_of_a(bound):
     assert len(ages) == 1 and ages[0] <= bound
 
 
-TOO_OLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="B's last step ages it")
-
-
-@pytest.mark.parametrize("bound", [pytest.param(0, marks=TOO_OLD), 1, 3])
-def test_a_job_that_ends_keeps_the_gradients_of_a_for_a_resume(bound):
-    replica = shared(job := job_with(bound))
+@pytest.mark.parametrize("bound", [0, 1, 3])
+@pytest.mark.parametrize("last_count", [BATCH, 0])
+def test_a_job_that_ends_has_every_gradient_of_a_in_its_weights(bound, last_count):
+    replica, stepped = shared(job := job_with(bound)), 0
     for _ in range(45):
         merge(replica, Merging())
-        merge(ending := shared(job, state=replica.optimizer_state()), Merging(is_last=True))
-        assert ending.made.weight and not ending.made.dropped
+        is_owed = replica.owes_step or last_count
+        ending = shared(job, state=replica.optimizer_state())
+        change = LAYOUT.views(merge(ending, Merging(is_last=True, steps_all=True), last_count))
+        assert change[NAMES[2]].any() == bool(is_owed) and not ending.made.dropped
+        assert not holds_sum(SimpleNamespace(client_optimizer=ending.optimizer_state()))
+        stepped += bool(is_owed)
+    assert stepped > 40
 
 
 @pytest.mark.parametrize(("bound", "drops"), [(0, 1), (3, 1), (8, 0)])
@@ -147,12 +149,13 @@ def test_no_layer_steps_on_too_few_micro_batches_when_offices_have_their_own_cut
     assert [bool(merge(replica, Merging(), layers=layers).any()) for _ in "12"] == [False, True]
 
 
-@pytest.mark.parametrize("counts", [(BATCH, BATCH), (BATCH, 2), (2, 2)])
-def test_a_last_merge_is_due_only_if_it_would_step(counts):
-    replica = shared(job := job_with(0, cuts=(OwnCut("small", 1, 4),)))
-    merge(replica, Merging(), counts[0], torch.tensor([[x * LENGTH, x] for x in counts]))
-    is_due = holds_sum(job, SimpleNamespace(client_optimizer=replica.optimizer_state()))
-    assert is_due == merge(replica, Merging(is_last=True), 0).any() == (min(counts) == BATCH)
+@pytest.mark.parametrize("counts", [(BATCH, BATCH), (BATCH, 2), (2, 2), (0, 2)])
+def test_a_sum_that_an_earlier_release_saved_is_stepped_by_the_next_checkpoint(counts):
+    earlier = shared(job := job_with(0, cuts=(OwnCut("small", 1, 4),)))
+    merge(earlier, Merging(), counts[0], torch.tensor([[x * LENGTH, x] for x in counts]))
+    assert holds_sum(SimpleNamespace(client_optimizer=earlier.optimizer_state()))
+    replica = shared(job, state=earlier.optimizer_state())
+    assert merge(replica, Merging(steps_all=True), 0).any() and not replica.owes_step
 
 
 def audited(replica, side, counts):
@@ -185,13 +188,3 @@ def test_the_audit_sees_a_long_version_that_steps_as_if_it_had_one_batch(monkeyp
         monkeypatch.setattr("splitlap.server.replica.step_size", capped)
     replica = Replica(LAYOUT, job_with(), Collective.alone("cpu"), torch.zeros(LAYOUT.size), None)
     assert audited(replica, "server", [6, 12, 18]) == {*["once"] * is_faulty}
-
-
-@pytest.mark.parametrize("optimizer", ["sgd", "soap"])
-def test_a_block_that_has_stepped_says_so_after_a_resume(optimizer):
-    job = job_with()
-    job = structs.replace(job, train=structs.replace(job.train, optimizer=optimizer))
-    replica = shared(job)
-    assert not shared(job, state=replica.optimizer_state()).has_stepped
-    assert merge(replica, Merging(is_last=True), count=100 * BATCH).any()
-    assert replica.has_stepped and shared(job, state=replica.optimizer_state()).has_stepped

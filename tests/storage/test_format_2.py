@@ -21,7 +21,7 @@ from splitlap.operator.audit.handed_in import read_ledger
 from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.records.snapshot import Snapshot
 from splitlap.records.snapshot_file import ACCEPTED, Manifest
-from splitlap.server.locked_sums import WAITING
+from splitlap.server.replica import WAITING
 from splitlap.storage import profiles
 from splitlap.storage.commit import read_commit, read_job
 from splitlap.storage.events import read_events

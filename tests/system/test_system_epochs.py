@@ -9,6 +9,7 @@ import pytest
 from whole_job import MANY_IN_FLIGHT
 
 from splitlap.cli.main import main
+from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.operator.audit.folder import audit_folder
 from splitlap.operator.checkpoints import kept_checkpoints
 
@@ -86,15 +87,11 @@ def test_the_audit_of_a_folder_with_no_logs_exits_2(tmp_path):
     assert "events.jsonl" in audit.stderr
 
 
-@pytest.mark.parametrize("frozen", [False, True])
-def test_a_job_with_too_little_text_for_a_merge_says_so_however_often_it_repeats_it(lab, frozen):
+def test_a_job_with_too_little_text_for_a_merge_still_has_it_in_the_offices_layers(lab):
     lab.write_notes(offices=1, notes=2)
-    settings = ["model.lora_rank=32", "train.batch=2", *["train.server_learning_rate=0"] * frozen]
-    summary = lab.run(lab.job(*settings))
-    assert summary.ending == ("failed" if frozen else "complete")
-    assert "too little text" in summary.notice and summary.saved == summary.micro_batches
-    assert (lab.out / "model").exists() != frozen
-    if not frozen:  # what the servers have learnt stays
-        again = lab.job(*settings, "train.server_learning_rate=0", "train.epochs=2")
-        assert "were trained" in lab.complete(again).notice
-    assert "too little text" in lab.run(lab.job(*settings, "train.epochs=8")).notice
+    summary = lab.complete(lab.job("model.lora_rank=32", "train.batch=2", "train.epochs=3"))
+    steps = [x for x in lab.events("server-0", "step") if x["side"] == "client" and x["weight"]]
+    assert summary.saved == summary.micro_batches and steps and all(x["real"] < 1 for x in steps)
+    saved = load_checkpoint(lab.out)
+    assert not any(key.startswith("waiting") for key in saved.client_optimizer)
+    assert any(x.any() for name, x in saved.layouts[0].views(saved.client).items() if "_B" in name)

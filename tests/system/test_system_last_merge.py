@@ -18,7 +18,8 @@ def with_more_text_expected(words):
 
 
 def with_no_last_merge(words):
-    """As at a stop, after which the offices that have text left are revoked."""
+    """As at a stop of release 0.5.0, after which the offices that have text left are revoked."""
+    Leader.is_current = property(lambda _: False, lambda *_: None)
     Leader._is_last_merge = committer.holds_sum = lambda *_: False
     return main(words)
 
@@ -32,9 +33,9 @@ def test_a_job_that_ends_with_no_new_work_steps_on_the_sum_that_waited(lab, is_r
     job = lab.job(*keys, "train.batch=4", "local.servers=1", "train.held_out_batches=0")
     if is_resumed:
         lab.run(job, entry=f"{__name__}:with_no_last_merge")
-        assert holds_sum(job, load_checkpoint(lab.out))
+        assert holds_sum(load_checkpoint(lab.out))
         job = with_settings(job, ["checkpoint.keep=9"])
     summary = lab.complete(job, entry=f"{__name__}:with_more_text_expected")
     model = load_checkpoint(lab.out)
-    assert not holds_sum(job, model) and not model.record.same_as
-    assert "too little text" not in summary.notice and (lab.out / "model").exists()
+    assert not holds_sum(model) and not model.record.same_as
+    assert summary.ending == "complete" and (lab.out / "model").exists()

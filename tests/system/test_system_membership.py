@@ -7,13 +7,15 @@ import threading
 import torch
 from altered_nodes import folder_of, with_known_gradients
 from test_system_faults import COUNTABLE, times_counted
-from waiting_sums import times_waiting
 
+from splitlap.learning.layout import Learnt
 from splitlap.operator.audit.folder import audit_folder
+from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.control import request_stop
 from splitlap.operator.holdings import revoke
 from splitlap.protocol.leader.core import Leader
+from splitlap.server.replica import WAITING
 
 
 def with_planned_stops(words):
@@ -49,5 +51,5 @@ def test_sigterm_and_revoke_undo_nothing(lab):
     assert len(lab.events("server-*", "apply")) == summary.saved > 0
     assert audit_folder(lab.out).violations == []
     _, client, server = times_counted(lab, job)
-    torch.testing.assert_close(client + times_waiting(lab, len(client)), server, rtol=0, atol=1e-4)
+    torch.testing.assert_close(client, server, rtol=0, atol=1e-4)
     assert (round(server.sum().item()), round(server.max().item())) == (summary.saved, 1)

@@ -5,13 +5,13 @@ import pytest
 import torch
 from test_system_faults import COUNTABLE, times_counted
 from test_system_own_cuts import CUTS
-from waiting_sums import times_waiting
 
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.operator.audit.folder import audit_folder
 from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.operator.monitoring.metrics import prometheus_text
 from splitlap.operator.status import read_status
+from splitlap.server.shared_block import holds_sum
 from splitlap.storage.events import OTHERS_NAME
 
 NO_CUTS = "checkpoint.every_seconds=3600"
@@ -27,12 +27,14 @@ def complete_through(lab, job, deaths, entry):
         shares = lab.events("server-*", "share")
         last = max(x["merges"] for x in shares if x["generation"] < commit["generation"])
         assert commit["merges"] >= last - 1
+    kept = {int(x.name.partition("-")[0]) for x in lab.out.glob("nodes/*/checkpoints/[0-9]*")}
+    saved = kept & {each["checkpoint"] for each in lab.events("server-*", "commit")}
+    assert saved and not any(holds_sum(load_checkpoint(lab.out, number)) for number in saved)
     return summary
 
 
 def assert_each_counts_once(lab, job):
     due, client, server = times_counted(lab, job)
-    client += times_waiting(lab, len(client))
     torch.testing.assert_close(server, due, rtol=0, atol=1e-4)
     torch.testing.assert_close(client, due, rtol=0, atol=1e-4)
 

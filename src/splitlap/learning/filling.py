@@ -2,6 +2,7 @@
 
 The noise is shaped like the block's past gradients, so that it hides the sum in every direction
 that SOAP would lengthen. It is as long as the missing text's gradients would have been.
+The optimizer then shortens the step by the root of the text's share, since the rest only harms.
 
 It is drawn from a digest of the sum, which only whoever has all of that sum's bits can repeat.
 See journal/thin-sums.md.

@@ -274,7 +274,7 @@ class BlockOptimizer:
                 is_young = self.steps <= WHOLE_MERGES
                 stack = levelled(stack) if is_young else levelled_apart(stack, rule.right_gram())
             for name, direction in zip(names, stack, strict=True):
-                views[name].copy_(direction)
+                torch.mul(direction, math.sqrt(share), out=views[name])
 
         if self._threaded:  # the passes wait for this step, so their cores are free
             with executor("step", 1, min(MOST_THREADS, len(os.sched_getaffinity(0)))) as pool:

@@ -258,7 +258,7 @@ class Close(Message, frozen=True):
     pupils: frozenset[str] = frozenset()  # of a round, so anchors hold only their prose
     versions_to_come: int = 0  # in the job, as far as the leader can tell
     looks: int = 0  # of `anchors`, those that go to each office in turn
-    steps_all: bool = False  # a merge that is to be saved leaves no sum to wait for more text
+    steps_all: bool = False  # a barrier's merge leaves no sum to wait for more text
 
 
 class Merged(Message, frozen=True):

@@ -24,7 +24,7 @@ from splitlap.server.member import Member
 from splitlap.server.peers import Begin
 from splitlap.server.remains import Remains
 from splitlap.server.replica import Replica
-from splitlap.server.salvaging import Salvaged
+from splitlap.server.salvaging import Salvaged, fit_to_save
 from splitlap.server.widening import widened
 from splitlap.server.worker import Item, Sizes, Task
 from splitlap.storage.commit import Commit
@@ -129,6 +129,10 @@ class Engine:
         """
         job, record = begin.job, base.record
         start = salvaged.after(base) if salvaged else base
+        to_save = salvaged.at if salvaged and begin.salvage and not begin.salvage.is_planned else None
+        if to_save and begin.current:
+            given = start, to_save, begin, collective.twin, self.sizes.shape[2]
+            start, to_save = await asyncio.to_thread(fit_to_save, *given)
         self.lanes.forget_pace()  # a pause or a drain's last passes may have set it
         self.remains.free()
         block = self.shape.server, job, collective, start.server, start.optimizer
@@ -138,7 +142,7 @@ class Engine:
         self.anchors.code_by(job.wire)
         self.anchors.generation = begin.generation
         parts = self.sizes, replica, self.lanes, self.anchors
-        since = (base, salvaged.at) if salvaged else None
+        since = (base, salvaged) if salvaged else None
         member = Member(begin, start, *parts, log, to_leader, earlier, room, since)
         log.write(
             "resume",
@@ -157,8 +161,8 @@ class Engine:
                 salvage_fields(salvaged.record, begin.salvage) if salvaged and begin.salvage else {}
             ),
         )
-        if salvaged and begin.salvage and not begin.salvage.is_planned:
-            member.save_start(start, salvaged.at)
+        if to_save:
+            member.save_start(start, to_save)
         _log.info(
             "Generation %d begins at checkpoint %d%s with %s, led by %s.",
             begin.generation,

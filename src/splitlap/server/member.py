@@ -27,7 +27,7 @@ from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.ledger import chat_epoch, is_round
 from splitlap.protocol.loans import Answer, Settlement
-from splitlap.protocol.salvage import Gatherings, Keeping, Owing, Unsaved
+from splitlap.protocol.salvage import Gatherings, Keeping, Unsaved
 from splitlap.protocol.shard import effects as s
 from splitlap.protocol.shard.borrowing import ToLender
 from splitlap.protocol.shard.conduct import OVERFLOW, WRONG_ANSWER
@@ -49,6 +49,7 @@ from splitlap.server.release import Release
 from splitlap.server.replica import Replica
 from splitlap.server.salvaging import (
     AtMerge,
+    Salvaged,
     States,
     may_outdate,
     origin_of,
@@ -106,7 +107,7 @@ class Member:
         to_leader: Callable[[m.Message], None],
         earlier: Callable[[int], Awaitable[Contents | None]],
         room: Room,
-        salvaged: tuple[Contents, AtMerge] | None = None,
+        salvaged: tuple[Contents, Salvaged] | None = None,
     ) -> None:
         """`salvaged` has the newest checkpoint, if `start` is a merge since."""
         self.generation, self.job, self._marks = begin.generation, begin.job, begin.marks
@@ -126,17 +127,19 @@ class Member:
         self.poller = Poller(self._poll)
         self.at_barrier: asyncio.Future[AtBarrier] | None = None
         self._weights = {start.record.version: self._for_passes(start.client, replica.weights)}
-        self.salvage = start.record if salvaged else None
-        base, at = salvaged or (start, None)
-        if at:
+        base, since = salvaged or (start, None)
+        self.salvage, at = (since.record, since.at) if since else (None, None)
+        if since:
             saved_block = m.Block(base.record.block, self._whole_block(base), True, keep=True)
-            self.shard.feed.go_on(saved_block, at.news if at.job == begin.job else {})
+            is_same = since.at.job == begin.job and since.record.block == start.record.block
+            self.shard.feed.go_on(saved_block, since.at.news if is_same else {})
         self._scored = ScoredWeights(base.client, base.server, self._copy_for_passes)
         self._reference = Reference(self._starting_model)
         self._lacking_start: set[int] = set()  # the links of offices with feedback that need it
         self._decoding = asyncio.Lock()
         self._begin, self.log_heads = begin, LogHeads(log, begin)
-        self.unsaved = Unsaved[AtMerge](origin_of(begin), len(begin.members), start.record, at)
+        first = self.salvage or start.record
+        self.unsaved = Unsaved[AtMerge](origin_of(begin), len(begin.members), first, at)
         tier = len(begin.members), pays_for_salvage_until(begin, saved), begin.upgraded
         self._gatherings = Gatherings(begin.job.train, start.record, *tier)
         self._gathered: States = start.optimizer, start.client_optimizer
@@ -279,7 +282,7 @@ class Member:
         assert self.at_barrier is not None
         return self.at_barrier.result().rounding
 
-    def _keep(self, keeping: Keeping, at: AtMerge | Owing | None) -> None:
+    def _keep(self, keeping: Keeping, at: AtMerge | None) -> None:
         self._confirm(self.unsaved.stepped(at, keeping.missed_versions))
 
     def _confirm(self, ready: t.Ready | None) -> None:
@@ -890,10 +893,6 @@ class Member:
         self.shard.merged(*coded)
         self.poller.now()
 
-    async def shared_block(self) -> SharedBlock:
-        """Returns it once the merges that have closed are over."""
-        return await asyncio.wrap_future(self._merger.submit(self._shared.result))
-
     def _server_at_merge(self, keeping: Keeping) -> Taken:
         """Takes the server block as it is now. Steps replace it, so it is not copied."""
         server, moments = self.replica, {}
@@ -913,10 +912,8 @@ class Member:
             above = self.replica.gathered_beside(above, self._room)
         self._gathered = above, self._state(self._shared.result().replica)
 
-    def _at_merge(self, server: Future[Taken], keeping: Keeping) -> AtMerge | Owing | None:
+    def _at_merge(self, server: Future[Taken], keeping: Keeping) -> AtMerge | None:
         taken, shared, unstepped = server.result(), self._shared.result(), None
-        if self._begin.current and shared.replica.owes_step:
-            return Owing()
         if not keeping.awaits_moments:
             if shared.replica.holds_sums and not keeping.may_exchange:
                 return None

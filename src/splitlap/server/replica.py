@@ -33,6 +33,7 @@ WAITING = "waiting"  # begins every label of the sum that waits for the shared b
 WAITING_LAYERS, FULLEST = "waiting_layers", "fullest"
 STEPPED_AT = "stepped_at"  # the job's progress at the last step, under SGD
 WAITING_PADDINGS = "waiting_padding", "waiting_prose_padding"
+WAITING_PACE = "waiting_pace"  # the last merge's batch and progress, and whether it was unmixed
 WAITING_OFFICES = "waiting_offices"  # begins the keys of `OfficesInSum`
 LAST_COVERS = 2  # that are kept for the last merge, since what is to come is only an estimate
 SMALLEST_CHANGE = 1e-30  # processors differ in what they make of subnormal numbers
@@ -155,6 +156,7 @@ class Replica:
         own, device = owned[collective.rank], collective.device
         self._optimizer = BlockOptimizer(layout, job, shared_width is not None, own, device)
         self._waiting: Total | None = None
+        self._pace = (optimizer_state or {}).get(WAITING_PACE)
         self.offices_in_sum = OfficesInSum()
         self._fullest = int((optimizer_state or {}).get(FULLEST, 0))  # tokens to learn in a batch
         self._stepped_at = float((optimizer_state or {}).get(STEPPED_AT, 0))
@@ -227,6 +229,8 @@ class Replica:
         Only the shared block's steps have a `merging`.
         """
         self.made, self.factors = Made(), Factors()
+        if merging:
+            self._pace = torch.tensor([batch, progress, float(merging.is_unmixed)])
         if (rare := self._optimizer.rare) is None or merging is None:
             return self._step(batch, progress, share, merging)
         steps, steps_of_a, drops = self._optimizer.steps, rare.steps, rare.drops
@@ -382,6 +386,8 @@ class Replica:
             state[STEPPED_AT] = torch.tensor(self._stepped_at)
         if self._fullest:
             state[FULLEST] = torch.tensor(self._fullest)
+        if self.owes_step and self._pace is not None:
+            state[WAITING_PACE] = self._pace
         if self._waiting:
             state[WAITING] = torch.tensor(self._waiting[2:5])
             state.update(zip(WAITING_PADDINGS, map(torch.tensor, self._waiting[5:7]), strict=True))

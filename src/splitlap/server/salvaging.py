@@ -1,14 +1,14 @@
 """Turns a server's last whole merge into a generation's start. `protocol/salvage.py` has the rules.
 
-The weights are those of the merge. So is any sum of gradients that waits for a step, which only a
-tier with servers of earlier releases salvages. The optimizers' moments are sharded, and a dead
-server's are gone, so all are as last gathered.
+The weights are those of the merge, and so is every sum of gradients that waits for a step. No
+checkpoint may hold those sums, so the survivors step them first. The optimizers' moments are
+sharded, and a dead server's are gone, so all are as last gathered.
 """
 
 import hashlib
 import zlib
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import cast
 
@@ -26,6 +26,7 @@ from splitlap.protocol.salvage import Origin, Unsaved
 from splitlap.server.collective import Collective
 from splitlap.server.peers import Begin
 from splitlap.server.replica import WAITING
+from splitlap.server.shared_block import SharedBlock, holds_sum
 from splitlap.storage.commit import Commit, restore_mark
 from splitlap.storage.contents import Contents, read_sealed, to_file
 from splitlap.storage.events import event_line
@@ -65,6 +66,24 @@ class Salvaged:
             above = earlier_moments(above, at.job.train.lag_bound > 0) | at.unstepped[0]
             below = earlier_moments(below) | at.unstepped[1]
         return Contents(self.record, at.job, at.client, at.server, above, base.layouts, below)
+
+
+def fit_to_save(
+    start: Contents, at: AtMerge, begin: Begin, group: Collective, width: int
+) -> tuple[Contents, AtMerge]:
+    """Steps the sums that wait in a salvage. All members must call it together.
+
+    Its shared block is then one that no office has, so it goes by this generation's number.
+    """
+    if not holds_sum(start):
+        state = {key: x for key, x in start.client_optimizer.items() if not key.startswith(WAITING)}
+        return replace(start, client_optimizer=state), at
+    shared = SharedBlock(begin.job, start, group, width)
+    shared.step_what_waits(begin.job, start)
+    record = msgspec.structs.replace(start.record, generation=begin.generation)
+    state, weights = shared.replica.optimizer_state(), shared.replica.weights
+    start = replace(start, record=record, client=shared.held, client_optimizer=state)
+    return start, replace(at, client=shared.held, unrounded_client=weights)
 
 
 def origin_of(begin: Begin) -> Origin:

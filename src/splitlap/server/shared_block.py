@@ -10,10 +10,10 @@ from torch import Tensor
 from splitlap.job import Job
 from splitlap.learning.layout import Learnt, is_a
 from splitlap.learning.rare_steps import COUNTS
-from splitlap.protocol.tier_messages import Close
+from splitlap.protocol.tier_messages import Close, Holding
 from splitlap.server.collective import Collective
 from splitlap.server.older_leader import share_of_merge
-from splitlap.server.replica import WAITING, Merging, OfficesInSum, Replica, no_layer_counts
+from splitlap.server.replica import WAITING, WAITING_LAYERS, WAITING_PACE, Merging, OfficesInSum, Replica, no_layer_counts
 from splitlap.storage.contents import Contents
 from splitlap.wire.codec import Codec, encode_news
 from splitlap.wire.quantiser import LARGEST
@@ -22,9 +22,9 @@ LARGEST_WEIGHT = LARGEST / 1000  # so that the news of a step can be coded too
 
 
 def holds_sum(saved: Contents) -> bool:
-    """Tells whether gradients wait in that checkpoint, as they did before release 0.6.0."""
+    """Tells whether gradients wait in a salvage, or in a checkpoint from before release 0.6.0."""
     state = saved.client_optimizer
-    has_text = WAITING in state and bool(state[WAITING][0])
+    has_text = WAITING in state and bool(state.get(WAITING_LAYERS, state[WAITING]).any())
     return has_text or (COUNTS in state and bool(state[COUNTS][2]))
 
 
@@ -128,6 +128,14 @@ class SharedBlock:
             news, held = encode_news(codec, learnt.take(self.held), weights, self._layers)
             self.held = learnt.put(self.held, held)
             return codec.encode_block(self.held), news
+
+    def step_what_waits(self, job: Job, start: Contents) -> None:
+        """Ends the merge that `start` was left by, as if it had been a barrier's."""
+        at_end = torch.tensor([job.train.batch or 1, 1, 0])
+        batch, progress, is_unmixed = start.client_optimizer.get(WAITING_PACE, at_end).tolist()
+        holding: Holding = "unmixed" if is_unmixed else "usual"
+        close = Close(int(batch), progress, True, None, holding=holding, steps_all=True)
+        self.merge(PartialMerge.empty(self._learnt.layout.size, job), 0, close)
 
     def _repeats(self, fold: Folded) -> float:
         """Counts what it adds of text that the sum has already, which hides nothing."""

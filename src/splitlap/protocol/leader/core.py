@@ -845,7 +845,7 @@ class Leader(Core):
             merge_pace=crew.merge_pace(self._whole_batch, self.progress),
             pupils=crew.pupils,
             versions_to_come=self._versions_to_come(),
-            steps_all=self.is_current and bool(barrier is not None or self._unready),
+            steps_all=self.is_current and barrier is not None,
         )
         if merge:
             is_idle = self.batching.is_idle(self.plan.admitting)
