@@ -154,6 +154,12 @@ def test_the_rank_doubles_near_where_both_ranks_gain_the_same():
     assert [job.model.rank for job in jobs] == [32, 64]
 
 
+def test_beyond_the_ranks_that_are_derived_the_rate_falls_with_the_root_of_the_rank():
+    jobs = (resolved(f"model.lora_rank={x}", shape=PYTHIA, trips=400) for x in (32, 64, 128, 512))
+    first, *rates = (job.train.learning_rate for job in jobs)
+    assert [first / rate for rate in rates] == pytest.approx([1, 2, 4], rel=0.05)
+
+
 def test_slower_links_merge_less_often():
     slow, quick = (resolved(shape=PYTHIA, offices=32, trips=4e3, mbps=x) for x in (0.5, 35))
     assert slow.train.merge_every > quick.train.merge_every == 1

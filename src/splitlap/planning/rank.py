@@ -18,6 +18,7 @@ from splitlap.planning.profiles import Facts
 NARROW_WIDTH = 512  # below this, a trip's time is in its links and its calls, not its arithmetic
 TOKENS_A_WEIGHT = 8  # at which half of a job's text is wasted
 RANKS = (16, 32, 64, 128)  # none higher has been scored, or fitted to a server
+WIDEST_RANK = 1 / 2  # of the width, likewise
 PRICE, NARROW_PRICE = 4, 0.11  # times rank over width: the share that an adapter adds to a trip
 BYTES_A_WEIGHT = 160  # of a server's room: copies, checkpoints and sums, and the passes beside them
 LEAST_ROOM = 2**28  # that any server is taken to have, since a small job never fills its budget
@@ -27,7 +28,8 @@ def ranks(job: Job, facts: Facts) -> list[int]:
     """Returns those that the job may have, the lowest first. Each fits a server's memory."""
     if job.model.lora_rank or job.model.adapter != "lora":
         return [job.model.rank]
-    most, room = facts.width // 2, inf if facts.server_room is None else facts.server_room
+    most = int(WIDEST_RANK * facts.width)
+    room = inf if facts.server_room is None else facts.server_room
     higher = {min(rank, most) for rank in RANKS}
     fitting = (x for x in higher if BYTES_A_WEIGHT * _weights(x, facts) <= max(LEAST_ROOM, room))
     return [job.model.rank, *sorted(rank for rank in fitting if rank > job.model.rank)]

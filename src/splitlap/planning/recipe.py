@@ -33,7 +33,7 @@ from splitlap.planning.pace import (
     value_bytes,
 )
 from splitlap.planning.profiles import Facts, OfficeProfile
-from splitlap.planning.rank import NARROW_WIDTH, ranks, slowness, useful_share, worth
+from splitlap.planning.rank import NARROW_WIDTH, WIDEST_RANK, ranks, slowness, useful_share, worth
 
 SLOW_LINK_BITS = (4, 2, 4, 2)  # fewer on the way up would cost more than a twentieth of the gain
 # The fewest bits of tensor 1 in a narrow model, and in one that rounding upsets.
@@ -55,7 +55,7 @@ QUIET_TOKENS = 1024  # a smaller batch is too noisy for the whole rate
 NOISE_POWER = 0.75  # of its tokens, by which the rate falls
 CALM_TOKENS, CALM_POWER = 4096, 0.25  # a larger batch bears a higher rate, by that power
 RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and those versions
-FULL_RANK = 1 / 4  # of the width. A higher rank wants no lower a rate
+FULL_RANK = 1 / 4  # of the width. From here to the widest derived rank, the rate need not fall
 SMALL_WEIGHTS = 0.04  # their root mean square. See journal/steps-of-few-tokens.md
 UNDECAYED_BOOST = 4  # a rate this many times too low leaves no noise for a decay to take out
 UNCORRECTED_AGE = 2  # versions: older gradients diverge at the whole rate, if nothing mends them
@@ -276,7 +276,10 @@ def _rate_when_fresh(job: Job, facts: Facts) -> float:
 
 def _reach(job: Job, facts: Facts) -> float:
     """Returns how many times lower a rate the job's rank wants. See journal/rank.md."""
-    return sqrt(max(1, min(job.model.rank, FULL_RANK * facts.width) / RATE_RANK))
+    rank: float = job.model.rank
+    if rank <= WIDEST_RANK * facts.width:
+        rank = min(rank, FULL_RANK * facts.width)
+    return sqrt(max(1, rank / RATE_RANK))
 
 
 def _calm(job: Job) -> float:
