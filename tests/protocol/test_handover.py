@@ -14,6 +14,7 @@ from splitlap.protocol.leader.evaluator import Evaluator
 from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.lifecycle.commands import Lead, Score, State, Stop, apply, ended
 from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict
+from splitlap.protocol.marks import Marks, OfficeMarks, Totals, entered
 from splitlap.protocol.tier_messages import Claim, Confirm
 from splitlap.server.committer import _save
 
@@ -30,6 +31,19 @@ def with_a_newcomer(others_loss, own_loss, others_steps=3):
     leader._finish("diverged") if leader.has_diverged else leader._wrap_up("complete")
     (finish,) = (each for each in leader.take_effects() if isinstance(each, Finish))
     return finish.ending, finish.preferred, "steps of d" in overview(leader, 0, 0).notice
+
+
+def test_an_ending_gives_the_scores_of_the_checkpoint_that_it_hands_over():
+    history = scored(History(), 0, 3, 9000, **at(4, "abc"))
+    for number, loss in (1, 3), (2, 3.06):
+        row = at(OfficeMarks(test=Marks(Totals(90 * loss, 90, 0, 0, 1))), "abc")
+        history = replace(history, marks=entered(history.marks, number, row))
+        history = scored(history, number, 3, 9000, **at(loss, "abc"))
+    leader = leader_with(history, 2, "abc")
+    leader._finish("complete")
+    status = overview(leader, 0, 0)
+    assert (status.checkpoint, status.model_checkpoint, status.scores.test.checkpoint) == (2, 1, 1)
+    assert {status.loss_after, *(office.loss_after for office in status.clients)} == {3}
 
 
 @pytest.mark.parametrize("own_loss", [2, None, 8.05])

@@ -45,6 +45,7 @@ class Summary(msgspec.Struct, kw_only=True):
     retired: int = 0
     paused: dict[str, str] = {}  # each office that was last seen to be faulty, and why
     checkpoint: int
+    model_checkpoint: int = 0  # the one that is exported, which the losses and scores are of
     version: int
     dropped_stale: int
     refused: int
@@ -77,6 +78,10 @@ class Summary(msgspec.Struct, kw_only=True):
             f"micro-batches: {self.tokens_saved:,} tokens in {self.seconds:,.0f} s, "
             f"{self.tokens_per_second:,.0f} a second while training.",
         ]
+        if 0 < self.model_checkpoint < self.checkpoint:
+            lines.append(
+                f"The model, with the scores below, is checkpoint {self.model_checkpoint}."
+            )
         if self.loss_before is not None and self.loss_after is not None:
             lines.append(
                 f"Held-out loss went from {self.loss_before:.3f} to {self.loss_after:.3f}."
@@ -166,6 +171,7 @@ def summarise(status: Status, nodes: Path, starts: Sequence[float], ended: float
         retired=sum(office.retired for office in status.clients),
         paused={office.name: office.fault for office in status.clients if office.fault},
         checkpoint=status.checkpoint,
+        model_checkpoint=status.model_checkpoint,
         version=status.version,
         dropped_stale=tally.counts["stale"],
         refused=tally.counts["refused"],

@@ -161,6 +161,9 @@ class Status(Struct, kw_only=True):
     seconds_left: float | None = None
     tokens_per_second: float = 0
     bottleneck: Stage | None = None
+    model_checkpoint: int = (
+        0  # that an ending chose. Its losses, scores and answers are of that one
+    )
     loss_before: float | None = None
     loss_after: float | None = None
     losses: list[LossPoint] = []

@@ -14,11 +14,12 @@ from splitlap.lab.compare.jobs import (
     chosen_for_both,
     mode_jobs,
 )
-from splitlap.lab.compare.measures import Curves, Point, measure
+from splitlap.lab.compare.measures import Curves, Point, measure, seconds_to
 from splitlap.lab.compare.report import excerpt, write_report
 from splitlap.lab.compare.study import Spread, study_modes, summarise
 from splitlap.lab.summary import OfficeSummary, Summary
 from splitlap.protocol.leader.checkpointing import Cadence
+from splitlap.protocol.ledger import ROUND_EPOCHS
 
 JOB = Job(model=Model(name="some/model"))
 JOBS = mode_jobs(JOB, [], [])
@@ -58,7 +59,8 @@ def write_logs(run, office, step, age):
         }
         events.append({"event": "trip", "trace": trace})
         for side in ("server", "client"):
-            events.append({"event": "apply", "side": side, "computed_at": 7, "applied_at": 7 + age})
+            versions = {"computed_at": 7, "applied_at": 7 + age}
+            events.append({"event": "apply", "side": side, "epoch": 0} | versions)
     folder = run / "nodes" / office
     folder.mkdir(parents=True)
     lines = [{"time": 0, "generation": 1} | event for event in events]
@@ -75,6 +77,18 @@ def test_both_modes_are_timed_to_their_first_checkpoint_with_99_percent_of_syncs
     assert result.gain_kept == pytest.approx(0.991)
     assert result.notes == []
     assert {"sync", "async", "curves"} <= msgspec.to_builtins(result).keys()
+
+
+def test_no_checkpoint_is_timed_that_lacks_its_runs_rounds(tmp_path):
+    lesson = {"event": "apply", "side": "server", "epoch": ROUND_EPOCHS + 1, "computed_at": 0}
+    commit = {"event": "commit", "time": 0, "tokens_saved": 1}
+    events = [commit | {"checkpoint": n, "version": 10 * n} for n in (1, 2, 3)]
+    (folder := tmp_path / "nodes/server-0").mkdir(parents=True)
+    lines = msgspec.json.Encoder().encode_lines([*events, lesson | {"applied_at": 19}])
+    (folder / "events.jsonl").write_bytes(lines)
+    commits = read_history(tmp_path).commits.items()
+    curve = [Point(n, x.version, 1, 60 * n, 3, 0, x.lacks_lessons) for n, x in commits]
+    assert seconds_to(3, curve) == 120
 
 
 def test_running_on_adds_time_and_leaves_the_gain_at_equal_tokens():

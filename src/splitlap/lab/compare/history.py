@@ -7,7 +7,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
+from splitlap.protocol.ledger import ROUND_EPOCHS
 from splitlap.storage.events import LOG_NAME, read_events
 
 Span = tuple[float, float]
@@ -27,6 +29,7 @@ class Commit(msgspec.Struct, frozen=True):
     time: float
     version: int
     tokens_saved: int
+    lacks_lessons: bool = False  # that its run went on to teach
 
 
 @dataclass
@@ -37,18 +40,22 @@ class History:
 
 
 def read_history(run: Path) -> History:
-    history = History()
+    history, last_lesson = History(), -1
     for log in sorted(run.glob(f"nodes/*/{LOG_NAME}")):
         for event in read_events(log.parent):
             match event:
                 case {"event": "apply", "side": side}:
                     history.ages[side][event["applied_at"] - event["computed_at"]] += 1
+                    if side == "server" and event["epoch"] > ROUND_EPOCHS:
+                        last_lesson = max(last_lesson, event["applied_at"])
                 case {"event": "trip", "trace": trace}:
                     history.trips[log.parent.name].append(msgspec.convert(trace, Trip))
                 case {"event": "commit", "checkpoint": number, "tokens_saved": _}:
                     commit = msgspec.convert(event, Commit)
                     known = history.commits.get(number, commit)
                     history.commits[number] = min(known, commit, key=lambda each: each.time)
+    for number, commit in history.commits.items():
+        history.commits[number] = replace(commit, lacks_lessons=commit.version <= last_lesson)
     return history
 
 

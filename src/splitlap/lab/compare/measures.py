@@ -25,6 +25,7 @@ class Point(Struct, frozen=True):
     seconds: float
     loss: float | None  # None if it is not finite
     error: float = 0  # the standard error of a loss that was estimated from part of the text
+    lacks_lessons: bool = False  # that its run's rounds went on to teach
 
 
 class Curves(Struct, kw_only=True, rename={"async_": "async"}):
@@ -85,7 +86,9 @@ def target_loss(base: float | None, sync: float | None) -> float | None:
 
 
 def reaches(point: Point, target: float | None) -> bool:
-    return target is not None and point.loss is not None and point.loss <= target
+    """A loss cannot speak for answers, and rounds raise it. So none before them counts."""
+    is_as_low = target is not None and point.loss is not None and point.loss <= target
+    return is_as_low and not point.lacks_lessons
 
 
 def seconds_to(target: float | None, curve: Iterable[Point]) -> float | None:

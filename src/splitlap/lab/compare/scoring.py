@@ -99,7 +99,8 @@ class Judge:
             else:
                 loss, error = estimate_loss(self._sums, self._reference, self._counts, self.target)
             commit = commits[number]
-            yield Point(number, commit.version, commit.tokens_saved, seconds[number], loss, error)
+            place = number, commit.version, commit.tokens_saved, seconds[number]
+            yield Point(*place, loss, error, commit.lacks_lessons)
 
     def _use(self, run: Path, number: int) -> None:
         saved = load_checkpoint(run, number)

@@ -24,10 +24,13 @@ from splitlap.text import duration, first_few
 def overview(leader: Leader, tokens_per_second: float, progress_per_second: float) -> Status:
     reports, owners = leader.placement.reports, leader.directory.owners
     loads = {client: load for report in reports.values() for client, load in report.clients.items()}
-    before, after = leader.history.before_and_after(leader.measures.record.number)
     ended = leader.measures.ending() is not None
     model, record = leader.handover, leader.measures.record
     standings, verdict = leader.evaluator.standings(), ""
+    scored, marked = record.number, leader.history.latest_checkpoint
+    if leader.finished and (leader.has_diverged or 0 < model.number < record.number):
+        scored = marked = model.number
+    before, after = leader.history.before_and_after(scored)
     if leader.finished and model.number:
         last = replace(record.candidate, number=record.number)
         chosen = last if model.number == record.number else leader.history.row(model.number)
@@ -65,31 +68,30 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
         else None,
         tokens_per_second=tokens_per_second,
         bottleneck=_bottleneck(leader, loads),
+        model_checkpoint=model.number if leader.finished else 0,
         loss_before=before,
         loss_after=after,
         losses=list(leader.history.points),
-        scores=leader.evaluator.scorecards(leader.history.latest_checkpoint),
+        scores=leader.evaluator.scorecards(marked),
         clients=[
             _client(leader, name, name in loads, ended)
             for name in sorted(leader.measures.roster | leader.directory.accounts.keys())
         ],
         servers=servers,
     )
-    befores, afters = leader.history.befores, leader.history.afters(status.checkpoint)
+    befores, afters = leader.history.befores, leader.history.afters(scored)
     for office in status.clients:
         office.loss_before, office.loss_after = befores.get(office.name), afters.get(office.name)
         office.answers = standings.get(office.name)
     if leader.finished and leader.has_diverged:
         _go_back_to_best(status, leader.history)
-        status.scores = leader.evaluator.scorecards(status.checkpoint)
     return status
 
 
 def _go_back_to_best(status: Status, history: History) -> None:
-    """Gives a job that has diverged the figures of the checkpoint that it hands over."""
+    """Gives a job that has diverged the counts of the checkpoint that it hands over."""
     best = history.row(history.best_checkpoint)
     status.checkpoint, status.saved, status.tokens_saved = best.number, best.saved, best.tokens
-    status.loss_before, status.loss_after = history.before_and_after(history.best_checkpoint)
     is_known = best.steps or not best.saved  # release 0.1.0 kept only the sum
     for office in status.clients:
         office.loss_after = None

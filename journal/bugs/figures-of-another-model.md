@@ -1,0 +1,10 @@
+# Figures that were not of the model, or not what their names said
+
+**Found by** the independent test of the model that is handed over.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| "Test answers exact: from 0% to 100%", above a model that gave 0 of 3 | The ending went back to the chosen checkpoint's scores only after a divergence | Any ending gives the losses and scores of the checkpoint that it hands over, and its number as `model_checkpoint` | `test_an_ending_gives_the_scores_of_the_checkpoint_that_it_hands_over` |
+| `compare` timed sync to a checkpoint with 17 of 18 answers wrong, at 70 s of 116 | Rounds raise the loss, so both modes crossed the target before them | No checkpoint is timed that lacks a lesson of its run | `test_no_checkpoint_is_timed_that_lacks_its_runs_rounds` |
+
+**Cost.** `compare` runs async a second time more often, since a model that ends short of the target now counts as short.
