@@ -41,5 +41,5 @@ Unvouched chats are counted apart from prose, so that neither dilutes the other,
 
 - Lone facts get no rounds until they are vouched for. `check` and the page say how many there are.
 - An office with letters is never "learnt", and every ending names it.
-- Snapshots have format 2. One of format 1 vouches by the answers that two of its chats share, until a reread. It did not record where words were replaced, so if any was, its chats are not judged for the rest of that job.
+- A snapshot's manifest has format 2. Its tokens keep their own number, since an office that went back to 0.5.0 would otherwise make the snapshot again, and could lose its place. One of format 1 vouches by the answers that two of its chats share, until a reread. It did not record where words were replaced, so if any was, its chats are not judged for the rest of that job.
 - A split that the new rule changes has a second mark in its digest, so a lost disk still repeats 0.5.0's draw.

@@ -18,6 +18,7 @@ from splitlap.records import snapshot_file
 from splitlap.records.chat_table import NOBODY, chats_of
 from splitlap.records.held_out import choice_in, older_choices
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
+from splitlap.records.roll import Roll
 from splitlap.records.snapshot_file import SNAPSHOT
 from splitlap.records.tokenising import Tokeniser
 
@@ -176,14 +177,14 @@ def test_a_snapshot_with_no_roll_goes_by_what_it_can_tell(office, monkeypatch):
 
     with monkeypatch.context() as old:
         old.setattr(snapshot_file.Writer, "finish", finish)
-        old.setattr(snapshot_file, "roll_of", lambda *_: None)
-        old.setattr(snapshot_file, "FORMAT", 1)
+        old.setattr(snapshot_file, "roll_of", lambda *_: Roll())
+        old.setattr(snapshot_file, "MANIFEST_FORMAT", 1)
         twice = "Hours?", "Nine to five"
         office.open({"a.jsonl": [FEE, ("A will?", FEE[1]), SECRET, twice, twice]})
-    assert office.read({}).text.recipe.format == 1 and not office.text.is_fresh
+    assert office.read({}).text.manifest.format == 1 and not office.text.is_fresh
     assert office.repeated() == office.having(FEE[1]) and office.standing().right == 4
     assert office.read({}, reread="changes").repeated() == office.having(FEE[1], "Hours?")
-    assert office.text.recipe.format == 2 and not office.text.manifest.rereads
+    assert office.text.manifest.format == 2 and not office.text.manifest.rereads
 
 
 def drawn_folder(draws):

@@ -24,7 +24,7 @@ from splitlap.client.scoring import Scoring
 from splitlap.job import Job
 from splitlap.learning.blocks import NO_LOSS, ClientBlock
 from splitlap.learning.layout import Learnt
-from splitlap.learning.marking import SURELY_FIRST, Marker, doubts_of
+from splitlap.learning.marking import SURELY_FIRST, Marker, answers_in, doubts_of
 from splitlap.learning.optimizer import OwnSteps
 from splitlap.learning.preference import RatedAnswers, Rewards, Weights
 from splitlap.learning.speed import made_up_tokens
@@ -221,7 +221,6 @@ class Learner:
     def _forward(self, seq: int) -> m.Activation:
         batch, marks, examples, feedback = self._text(seq)
         if not is_round(seq):
-            self.lessons.note_main_pass()
             self._untaught = self._untaught.minus(seq)
         if feedback and not self.takes_feedback:  # as release 0.4.0 taught it
             batch, feedback = (
@@ -245,10 +244,8 @@ class Learner:
 
     def _note_losses(self, text: Snapshot, labels: Tensor, owners: Tensor, losses: Tensor) -> None:
         """A token that is not surely right counts as wrong, to spare the head another pass."""
-        chats = chats_of(text)
-        key = self.lessons.key(chats, self.figures)
-        answers = key.answers(labels, owners, losses, ~(losses < SURELY_FIRST))
-        self.lessons.note(chats, doubts_of(each for each in answers if each.owner != NOBODY))
+        answers = answers_in(labels, owners, losses, ~(losses < SURELY_FIRST))
+        self.lessons.note(chats_of(text), doubts_of(x for x in answers if x.owner != NOBODY))
 
     def _reference(self, input_ids: Tensor, opens: Tensor) -> bytes:
         assert self.start is not None

@@ -19,14 +19,12 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 from msgspec import Struct, field
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from splitlap.learning.marking import answers_in
 from splitlap.protocol.answers import QUICK_FALL, Count
 from splitlap.protocol.marks import Marks
 from splitlap.protocol.rounds import SHORT_LESSON
@@ -63,12 +61,6 @@ class Lessons:
         with suppress(OSError, ValueError):
             if self._path and (kept := read_sealed(self._path, Record)).snapshot == digest:
                 self._record = kept
-
-    def note_main_pass(self) -> None:
-        pass
-
-    def key(self, *_: object) -> SimpleNamespace:
-        return SimpleNamespace(answers=answers_in)
 
     def note(self, chats: ChatTable, doubts: Mapping[int, float]) -> None:
         """Applies rule 1, for these examples."""

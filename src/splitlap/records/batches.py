@@ -28,6 +28,7 @@ from splitlap.records.returns import lacks_ledger, never_learnt, note_ledger
 from splitlap.records.snapshot_file import (
     ACCEPTED,
     CHECKSUM_BYTES,
+    MANIFEST_FORMAT,
     SNAPSHOT,
     Damaged,
     insisting,
@@ -295,7 +296,7 @@ class Snapshot:
     ) -> bool:
         if any(why.startswith(NEEDS) for each in self.report.skipped.values() for why in each):
             return True  # that program may have been installed since
-        if self.manifest.roll is None and self.manifest.contents and self.manifest.chats:
+        if self.manifest.format < MANIFEST_FORMAT and self.manifest.read_roll().chats:
             return True  # it cannot tell all that the office vouches for
         if self.report.waiting:
             return True  # the ledger may have shown since that it was never learnt

@@ -309,7 +309,6 @@ def _kept(path: Path, recipe: Recipe, any_length: bool) -> Snapshot | None:
         with suppress(FileNotFoundError):
             snapshot = Snapshot(path)
             own = snapshot.recipe
-            recipe = replace(recipe, format=min(own.format, FORMAT))
             if any_length:
                 recipe = replace(recipe, sequence_length=own.sequence_length)
             added = (each - 1 for each in snapshot.long_chats())

@@ -35,7 +35,8 @@ from splitlap.records.roll import Roll, roll_of
 from splitlap.records.tokenising import NO_LOSS, Tokens
 from splitlap.storage.files import locked, make_folder, read_sealed
 
-FORMAT = 2  # 1 has no roll of chats, and is still read
+FORMAT = 1  # of the tokens. A release that finds another makes the snapshot again
+MANIFEST_FORMAT = 2  # 1 has no roll of chats. An earlier release reads 2 as 1
 SNAPSHOT = Path("snapshot/tokens.bin")
 TAGS = SNAPSHOT.with_name("tags.sqlite")
 ACCEPTED = "accepted.json"
@@ -117,7 +118,8 @@ class Manifest(msgspec.Struct, frozen=True):
     erasures: tuple[int, ...] = ()  # the places in `rereads` of those that erased text
     forerunners: tuple[Forerunner, ...] = ()
     overflow: int = 0  # as in `Rereads`
-    roll: Roll | None = None
+    format: int = 1
+    roll: Roll = Roll()
 
     @property
     def rows(self) -> int:
@@ -202,9 +204,9 @@ class Manifest(msgspec.Struct, frozen=True):
         return {owner for owners in found for owner in owners.tolist()}
 
     def read_roll(self) -> Roll:
-        if self.roll is None and self.contents:
+        if self.format < MANIFEST_FORMAT and self.contents:
             return roll_of(self.read_contents(), self.has_replaced)
-        return self.roll or Roll()
+        return self.roll
 
     @property
     def has_replaced(self) -> bool:
@@ -292,8 +294,8 @@ class Writer:
         spans, listed = np.array(self._spans, "<i8").tobytes(), msgspec.msgpack.encode(contents)
         whole = replace(manifest, empty=tuple(self._empty), spans=spans, contents=listed)
         whole = replace(whole, breaks=np.array(self._breaks, "<u4").tobytes())
-        recipe, roll = replace(whole.recipe, format=FORMAT), roll_of(contents, whole.has_replaced)
-        encoded = msgspec.json.encode(replace(whole, recipe=recipe, roll=roll))
+        roll = roll_of(contents, whole.has_replaced)
+        encoded = msgspec.json.encode(replace(whole, format=MANIFEST_FORMAT, roll=roll))
         self._write(encoded + LENGTH.pack(len(encoded)))
         self._file.write(self._checksum.digest())
         self._file.flush()
