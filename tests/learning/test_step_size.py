@@ -16,11 +16,11 @@ def job_with(**train):
     return Job(model=Model(name="unused"), train=Train(batch=4, learning_rate=2.5e-3, **train))
 
 
-def test_a_lag_defers_part_of_a_step_and_leaves_its_rate():
+def test_a_lag_shortens_a_step_and_says_so():
     job = job_with(optimizer="soap", schedule="constant")
     step, factors = step_size(job, Sums(tokens=2048, batches=1, age=1), Pace(progress=0.5))
-    assert factors.logged() == {"by_rate": 2.5e-3}
-    assert (step.rate, step.at_once) == (2.5e-3, 1 / 3)
+    assert factors.logged() == {"by_rate": 2.5e-3, "by_lag": 0.625}
+    assert step.rate == 2.5e-3 * 0.625
 
 
 def test_the_logged_factors_multiply_to_how_far_the_weights_moved():

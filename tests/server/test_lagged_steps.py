@@ -1,9 +1,8 @@
-"""Part of a step of the server block is deferred when its gradients lag."""
+"""A step of the server block is shorter when its gradients lag, and none of it is put off."""
 
 import weakref
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -38,18 +37,16 @@ def step_length(lags, optimizer="soap"):
     return length
 
 
-@pytest.mark.parametrize(("lags", "share"), [((0, 2), 1 / 3), ((2, 2), 1 / 5), ((2, 4), 1 / 7)])
-def test_the_tiers_mean_lag_decides_how_much_of_a_step_is_taken_at_once(lags, share):
-    first = share + (1 - share) / 40
-    assert step_length(lags) == pytest.approx(first * step_length((0, 0)), rel=0.01)
+@pytest.mark.parametrize(("lags", "mean"), [((0, 2), 1), ((2, 2), 2), ((2, 4), 3)])
+def test_the_tiers_mean_lag_decides_how_long_a_step_is(lags, mean):
+    assert step_length(lags) == pytest.approx(step_length((0, 0)) / (1 + 0.6 * mean), rel=0.01)
     assert step_length(lags, "sgd") == step_length((0, 0), "sgd")
 
 
-def descent(lag, steps, gradient_at, defers=True):
+def descent(lag, steps, gradient_at, shortens=True):
     """Returns the weights after each step, on gradients that are `lag` versions old."""
     job = Job(Model("unused"), train=Train(learning_rate=1e-3, optimizer="soap", max_lag=2))
-    optimizer, step = BlockOptimizer(LAYOUT, job), server_step(job, 0, 1, 1, lag)
-    step = step if defers else replace(step, at_once=1)
+    optimizer, step = BlockOptimizer(LAYOUT, job), server_step(job, 0, 1, 1, lag if shortens else 0)
     recent, path = deque([torch.zeros(LAYOUT.size)], lag + 1), []
     for _ in range(steps):
         recent.append(recent[-1] + optimizer.change(gradient_at(recent[0]), step))
@@ -57,22 +54,17 @@ def descent(lag, steps, gradient_at, defers=True):
     return torch.stack(path)
 
 
-def test_a_flat_direction_gets_the_whole_rate_at_any_lag():
-    exact, lagging = (descent(lag, 120, lambda _: GRADIENT).diff(dim=0)[-1] for lag in (0, 2))
-    assert float(lagging.norm()) == pytest.approx(float(exact.norm()), rel=0.02)
-
-
 def test_a_steep_direction_that_is_spread_over_all_weights_swings_less_for_it():
-    def swing(defers):
+    def swing(shortens):
         noise = torch.Generator().manual_seed(0)
 
         def gradient_at(weights):
             steep = 1.5e5 * GRADIENT * (GRADIENT @ weights) / GRADIENT.norm() / LAYOUT.size
             return steep + 1e-3 * torch.randn(LAYOUT.size, generator=noise)
 
-        return (descent(2, 300, gradient_at, defers)[100:] @ GRADIENT).square().mean()
+        return (descent(2, 300, gradient_at, shortens)[100:] @ GRADIENT).square().mean()
 
-    assert swing(defers=False) > 3 * swing(defers=True)
+    assert swing(shortens=False) > 3 * swing(shortens=True)
 
 
 def steady_step(max_lag):

@@ -141,8 +141,7 @@ def test_where_a_learns_neither_its_steps_nor_the_merges_of_b_show_them(model):
     assert cooperative.best_attack(hidden, of_a=True) < CHANCE
 
 
-@pytest.mark.parametrize("after", [0, None], ids=["first", "later"])
-@pytest.mark.parametrize("of_a", [False, True])
+@pytest.mark.parametrize(("after", "of_a"), [(0, False), (1, False), (None, False), (None, True)])
 def test_a_lone_micro_batch_that_a_checkpoint_steps_shows_no_more(model, after, of_a):
     cooperative = Cooperative(*model, 2, a_learns=of_a)
     cooperative.merging = Merging(steps_all=True)

@@ -42,26 +42,25 @@ def test_the_sums_that_wait_are_the_merges_own_whichever_checkpoint_gives_the_mo
         return Replica(LAYOUT, JOB, collective, torch.zeros(LAYOUT.size), state, shared_width=24)
 
     def merge_all(collective):
-        replica, states = replica_of(collective, None), [({}, {}, False)]
+        replica, states = replica_of(collective, None), [({}, {})]
         for count in COUNTS:
             if collective.rank == 0:
                 replica.accumulate(torch.randn(LAYOUT.size), 128 * count, count)
             replica.step(batch=8, progress=0)
-            states += [(replica.optimizer_state(), replica.unstepped_state(), replica.has_stepped)]
+            states += [(replica.optimizer_state(), replica.unstepped_state())]
         return states
 
     def sums(state):
         return {key: tensor for key, tensor in state.items() if WAITING in key or SUM in key}
 
     def salvage_each(collective):
-        for merge, (whole, kept, has_stepped) in enumerate(states):
+        for merge, (whole, kept) in enumerate(states):
             for checkpoint, *_ in states[:merge]:
                 replica = replica_of(collective, earlier_moments(checkpoint) | kept)
                 torch.testing.assert_close(sums(replica.optimizer_state()), sums(whole))
-                assert replica.has_stepped == has_stepped
 
     states = on_tier(3, merge_all)[-1]
-    of_a = [bool(kept[f"{NAMES[2]}/{SUM}"].any()) for _, kept, _ in states[1:]]
+    of_a = [bool(kept[f"{NAMES[2]}/{SUM}"].any()) for _, kept in states[1:]]
     assert of_a == [False, True, True, True, True, False, True, True]
     on_tier(1, salvage_each)
 

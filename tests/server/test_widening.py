@@ -51,6 +51,6 @@ def test_it_computes_the_same_and_its_waiting_sums_are_kept(tmp_path):
     again = shared_block(wide)
     after = again.optimizer_state()
     sums = [label for label in before if label.startswith(f"{WAITING}/")]
-    assert sums and again.has_stepped and after[WAITING].equal(before[WAITING])
+    assert sums and after[WAITING].equal(before[WAITING])
     for label in sums:
         assert after[label][:, :4].equal(before[label]) and not after[label][:, 4:].any()

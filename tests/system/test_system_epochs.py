@@ -9,9 +9,8 @@ import pytest
 from whole_job import MANY_IN_FLIGHT
 
 from splitlap.cli.main import main
-from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.operator.audit.folder import audit_folder
-from splitlap.operator.checkpoints import kept_checkpoints
+from splitlap.operator.checkpoints import kept_checkpoints, load_checkpoint
 
 SHAPED = ["local.shaper=stream", "local.rtt_ms=[5, 60]", "local.loss_percent=0"]
 JOBS = {

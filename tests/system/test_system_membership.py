@@ -8,14 +8,11 @@ import torch
 from altered_nodes import folder_of, with_known_gradients
 from test_system_faults import COUNTABLE, times_counted
 
-from splitlap.learning.layout import Learnt
 from splitlap.operator.audit.folder import audit_folder
-from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.control import request_stop
 from splitlap.operator.holdings import revoke
 from splitlap.protocol.leader.core import Leader
-from splitlap.server.replica import WAITING
 
 
 def with_planned_stops(words):

@@ -11,7 +11,6 @@ from splitlap.job.keys import (
     NEWEST_KEYS,
     SEQUENCE_LENGTH,
     SHORT_DIGEST,
-    SPREAD_FOR_EACH_LAG,
     STALENESS,
     UNNAMED,
     Checkpoint,

@@ -22,7 +22,6 @@ FULL_LEARNING_RATE = 2e-5  # the default for LoRA makes whole layers diverge
 LEAST_BUDGET_MIB, BUDGET_MIB_A_LANE = 4096, 1024  # of a server, unless the job sets one
 SEQUENCE_LENGTH, FORMER_SEQUENCE_LENGTH = 512, 128
 STALENESS, WINDOW = 10, 6
-SPREAD_FOR_EACH_LAG = 10  # steps over which SOAP takes the rest of a lagging one
 MOST_WINDOW, MOST_BOOST = 1024, 32
 HIDING_TOKENS = 64  # for each unit of rank: among fewer, a merge shows which tokens were there
 HIDING_TOKENS_OF_A = 12  # for each input, times the root of the rows that show it

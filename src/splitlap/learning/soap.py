@@ -10,9 +10,8 @@ gradient that keeps its sign shows no curvature, so its mean is taken out first.
 lags or goes without momentum, keeps its sign while it overshoots.
 
 Lagging gradients also overshoot along directions that are spread over every tensor, which no
-variance shows. Only the part of a step that is taken before they can answer does that. So a part is
-taken at once, and the rest is spread over the next steps: a steep direction has settled by then,
-and a flat one gets the whole rate. See journal/deferred-steps.md.
+variance shows. `step_size.py` shortens their step for that. Only the momentum puts any of a step
+off, whatever the lag. See journal/shortened-steps.md.
 
 A steady gradient has few directions. Adam moves every weight along it by the rate, but SOAP moves
 only those directions, so at a rate that suits Adam it learns far less. With a `boost`, the variance
@@ -24,8 +23,6 @@ import math
 
 import torch
 from torch import Tensor
-
-from splitlap.job import SPREAD_FOR_EACH_LAG
 
 WIDEST_TILE = 128
 LONGEST_TILE = 2  # times its short side: longer ones cost twice the time, and gained nothing
@@ -49,12 +46,11 @@ class Soap:
         phase: int,
         device: str,
         boost: int = 1,
-        max_lag: int = 0,
+        lags: bool = False,
     ) -> None:
         widest = min(WIDEST_TILE, LONGEST_TILE * min(shape[-2:]))
         self._shape, self._beta, self._phase, self._boost = shape, momentum, phase, boost
-        self._is_fresh = bool(momentum) and not max_lag
-        self._spread = SPREAD_FOR_EACH_LAG * max_lag
+        self._is_fresh = bool(momentum) and not lags
         high, wide = (max(n for n in range(1, widest + 1) if side % n == 0) for side in shape[-2:])
         self._grid = math.prod(shape[:-1]) // high, high, shape[-1] // wide, wide
         tiles = self._grid[0] * self._grid[2]
@@ -65,7 +61,7 @@ class Soap:
             self.state[side] = torch.eye(size, device=device).repeat(tiles, 1, 1)
             self.state[f"{side}_gram"] = torch.zeros(tiles, size, size, device=device)
 
-    def direction(self, gradient: Tensor, steps: int, damping: float, at_once: float = 1) -> Tensor:
+    def direction(self, gradient: Tensor, steps: int, damping: float) -> Tensor:
         state = self.state
         turned = state["left"].mT @ self._tiles(gradient) @ state["right"]
         newest = self._weight_of_newest(steps)
@@ -77,14 +73,23 @@ class Soap:
             state["mean"].lerp_(turned, newest)
         if self._beta:
             turned = state["momentum"].lerp_(turned, 1 - self._beta) / (1 - self._beta**steps)
-        if self._beta and self._spread:  # `mean` is then that of the deferred parts
-            deferred = state["mean"].lerp_(turned * (1 - at_once), 1 / self._spread)
-            turned = turned.mul_(at_once).add_(deferred)
         turned /= self._divisor(steps, damping)
         direction = self._turned_back(turned)
         if (steps + self._phase) % min(TURN_EVERY, steps // 2 + 1) == 0:
             self._turn(steps)
         return direction
+
+    def take_over_mean(self, owed_steps: int | None) -> None:
+        """Makes a loaded `mean` safe, whatever the lag was when it was saved, and is now.
+
+        Only a block with no lag keeps one. A lagging block of release 0.5.0 had there what it had
+        deferred, which was still to move the weights by `owed_steps` times that. None: no lag.
+        """
+        if not self._beta or (self._is_fresh and owed_steps is None):
+            return
+        of_momentum = self._beta / (1 - self._beta)  # the steps that it is still to take
+        self.state["momentum"].add_(self.state["mean"], alpha=(owed_steps or 0) / of_momentum)
+        self.state["mean"].zero_()
 
     def like_gradients(self, white: Tensor) -> Tensor:
         """Gives white noise the variances of the past gradients. It stays white if there are none."""

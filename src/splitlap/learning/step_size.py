@@ -15,7 +15,7 @@ from splitlap.planning.schedule import schedule
 
 WARM_UP_STEPS, SOAP_WARM_UP_STEPS = 10, 3
 ADAM_WARM_UP_FOR_EACH_LAG = 8  # more steps, since the first ones overshoot most
-DEFERRED_FOR_EACH_LAG = 2  # parts of a step, for one that is taken at once. See `soap.py`
+SHORTER_FOR_EACH_LAG = 0.6  # see journal/shortened-steps.md
 SHARED_SHARE = 2.5  # of the rate: B makes up for A, which stays as it is
 SPARSE_RANK = 1 / 8  # of the width. An A that sees more of its input leaves less to make up for
 UNDECAYED_SHARE = 0.2  # with no decay, the noise of a long step stays in the model
@@ -51,6 +51,7 @@ class Factors(NamedTuple):
     """A step is as long as their product."""
 
     rate: float = 1  # the job's, for this block
+    lag: float = 1  # SOAP's whole step would overshoot on gradients of older weights
     schedule: float = 1
     shared: float = 1  # LoRA's B makes up for A in the shared block
     undecayed: float = 1  # the shared block, in a job with no decay
@@ -73,7 +74,6 @@ class Step:
     damping: float = 0
     tokens: float = 0  # in a merge
     means: float = 1  # mean gradients in the scaled sum
-    at_once: float = 1  # the share that SOAP does not defer
 
 
 def step_size(
@@ -96,12 +96,11 @@ def _of_server(job: Job, sums: Sums, factors: Factors) -> tuple[Step, Factors]:
     own, optimizer = job.train.server_learning_rate, job.train.optimizer
     rate = job.rate if own is None else own
     means = max(1, sums.batches) if optimizer == "adam" else 1
-    factors = factors._replace(rate=rate, batches=sums.batches / means)
+    lag = 1 / (1 + SHORTER_FOR_EACH_LAG * sums.age) if optimizer == "soap" else 1
+    factors = factors._replace(rate=rate, lag=lag, batches=sums.batches / means)
     noisy = min(sums.tokens / sums.batches, NOISY_TOKENS)
     damping = STIFFNESS * rate * max(1, sums.batches) * noisy if optimizer == "soap" else 0
-    at_once = 1 / (1 + DEFERRED_FOR_EACH_LAG * sums.age)
-    step = Step(means / sums.tokens, _warm_rate(factors), damping, means=means, at_once=at_once)
-    return step, factors
+    return Step(means / sums.tokens, _warm_rate(factors), damping, means=means), factors
 
 
 def _of_merge(job: Job, sums: Sums, factors: Factors, width: int) -> tuple[Step, Factors]:

@@ -129,7 +129,9 @@ class Engine:
         """
         job, record = begin.job, base.record
         start = salvaged.after(base) if salvaged else base
-        to_save = salvaged.at if salvaged and begin.salvage and not begin.salvage.is_planned else None
+        to_save = (
+            salvaged.at if salvaged and begin.salvage and not begin.salvage.is_planned else None
+        )
         if to_save and begin.current:
             given = start, to_save, begin, collective.twin, self.sizes.shape[2]
             start, to_save = await asyncio.to_thread(fit_to_save, *given)
@@ -137,7 +139,7 @@ class Engine:
         self.remains.free()
         block = self.shape.server, job, collective, start.server, start.optimizer
         replica = await asyncio.to_thread(
-            Replica, *block, upgraded=begin.upgraded, current=begin.current
+            Replica, *block, upgraded=begin.upgraded, current=begin.current, saved_by=start.job
         )
         self.anchors.code_by(job.wire)
         self.anchors.generation = begin.generation

@@ -147,6 +147,7 @@ class Replica:
         shared_width: int | None = None,
         upgraded: bool = False,
         current: bool = True,
+        saved_by: Job | None = None,
     ) -> None:
         self._job, self._collective, self._shared_width = job, collective, shared_width
         self.stopwatch = Stopwatch()
@@ -162,7 +163,7 @@ class Replica:
         self._stepped_at = float((optimizer_state or {}).get(STEPPED_AT, 0))
         self._offset = sum(self._sizes[: collective.rank])
         if optimizer_state:
-            self._optimizer.load(optimizer_state)
+            self._optimizer.load(optimizer_state, saved_by)
             self._take_up_waiting(optimizer_state)
         self.weights = weights.to(device, copy=True)
         self._gradient = torch.zeros_like(self.weights)
@@ -195,7 +196,7 @@ class Replica:
 
     @property
     def holds_sums(self) -> bool:
-        """Whether such gradients may wait, in shards, for a step.""" 
+        """Whether such gradients may wait, in shards, for a step."""
         return bool(self._waiting) or self._optimizer.rare is not None
 
     def accumulate(
@@ -251,7 +252,7 @@ class Replica:
         steps_all = bool(merging and merging.steps_all)
         if steps_all and not total.tokens:
             total = total.of_served_layers()
-        gradient, _, tokens, count, age_sum, padding, prose_padding, _ = total
+        gradient, _, tokens, count, age_sum, padding, *_ = total
         if not tokens:
             if steps_all:
                 self._step_only_a(batch, progress, gradient)
@@ -286,7 +287,7 @@ class Replica:
         return self.weights
 
     def _total(self, batch: int) -> tuple[Total, float]:
-        """Sums the tier's gradients and any that wait. Also returns the tokens that feedback adds."""
+        """Sums the tier's gradients and any that wait. Also returns `_heed_feedback`."""
         with self.stopwatch.timing("coding"):
             sent, rounding = self._crossing.pieces(self._gradient)
         terms = [] if rounding is None else [Term(rounding)]  # so the tolerance need not be wider
@@ -321,7 +322,7 @@ class Replica:
             self._move(torch.zeros_like(like), replace(step, tokens=0), real=1)
 
     def _share_of_cover(self, total: Total, merging: Merging) -> float:
-        """Returns how much a merge has of the text that would hide its words, in its thinnest layer."""
+        """Returns how much of the text that would hide its words a merge's thinnest layer has."""
         job = self._job
         fewest = job.fewest_merged_last if merging.is_last else job.fewest_merged
         real = min([total.filled, fewest, *filter(None, total.layers[:, 1].tolist())]) / fewest

@@ -111,7 +111,7 @@ def earlier_moments(state: dict[str, Tensor], lags: bool = False) -> dict[str, T
     """Takes from an earlier optimizer state what stays true once the weights have moved on.
 
     Its momentum and its waiting sums have since reached the weights, and must not do so again.
-    So have the parts of steps that SOAP deferred, which are its `mean` if the block `lags`.
+    So have the parts of steps that release 0.5.0 deferred, which are SOAP's `mean` if it `lags`.
     """
     spent = ("/momentum", "/mean") if lags else "/momentum"
     return {

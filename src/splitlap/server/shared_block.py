@@ -13,7 +13,15 @@ from splitlap.learning.rare_steps import COUNTS
 from splitlap.protocol.tier_messages import Close, Holding
 from splitlap.server.collective import Collective
 from splitlap.server.older_leader import share_of_merge
-from splitlap.server.replica import WAITING, WAITING_LAYERS, WAITING_PACE, Merging, OfficesInSum, Replica, no_layer_counts
+from splitlap.server.replica import (
+    WAITING,
+    WAITING_LAYERS,
+    WAITING_PACE,
+    Merging,
+    OfficesInSum,
+    Replica,
+    no_layer_counts,
+)
 from splitlap.storage.contents import Contents
 from splitlap.wire.codec import Codec, encode_news
 from splitlap.wire.quantiser import LARGEST

@@ -62,5 +62,3 @@ def final_status(figures: Status, ending: Ending, tokens: int) -> Status:
         tokens_per_second=tokens / (figures.seconds or 1),
         progress=1 if ending in ("complete", "limit") else figures.progress,
     )
-
-
