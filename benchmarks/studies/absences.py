@@ -39,7 +39,7 @@ from benchmarks.long_answers import ADVICE, FACTS, POLICIES
 from benchmarks.paced import started_by
 from splitlap.cli.main import main
 from splitlap.client.hours import Hours
-from splitlap.client.policy import allowed_rounds
+from splitlap.client.policy import spare_passes
 from splitlap.job import Job, Model, with_settings
 from splitlap.lab.faults.plan import Fault, FaultPlan
 from splitlap.lab.run import run_job
@@ -193,10 +193,10 @@ def node(words: list[str]) -> int:
 
     def allowed(*given: Any) -> int:
         has_none = pattern.branches and pattern.returns and clock.stat().st_size > 1
-        return 0 if has_none and folder.name not in pattern.returns[0] else allowed_rounds(*given)
+        return 0 if has_none and folder.name not in pattern.returns[0] else spare_passes(*given)
 
     with (
-        patch("splitlap.client.session.allowed_rounds", allowed),
+        patch("splitlap.client.session.spare_passes", allowed),
         patch.object(Leader, "poll", watching),
         patch.object(Hours, "are_now", lambda _: folder.name not in closed()),
     ):

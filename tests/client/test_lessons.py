@@ -2,16 +2,19 @@
 
 import json
 from collections import Counter
+from random import Random
 
 import pytest
 from snapshots import open_snapshot
 
-from splitlap.client.lessons import Lessons
-from splitlap.job import Job, Model, Train
+from splitlap.client.lessons import LESSONS, Lessons
+from splitlap.client.passes import PASSES
+from splitlap.job import MOST_ROUNDS, Job, Model, Train
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.protocol.answers import Count
 from splitlap.protocol.marks import Marks, Totals
-from splitlap.protocol.rounds import SHORT_LESSON
+from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.rounds import SHORT_LESSON, round_numbers
 from splitlap.records.chat_table import NOBODY, chats_of
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 
@@ -112,7 +115,7 @@ def test_lessons_grow_only_while_that_can_help(office, every, passes):
 
 def test_an_office_that_counts_its_passes_makes_no_more_even_with_a_lost_record(office):
     chats, lessons, anew = office(range(6)), Lessons(), Lessons()
-    lessons.most_passes = anew.most_passes = 2
+    lessons.passes.spare = anew.passes.spare = 4
     size, copies = lesson(lessons, chats, dict.fromkeys(range(6), 1))
     anew.begin(chats, 1, has_sent_some=True)
     assert [*copies.values()] == [2] * 6 and not sent(anew, chats, size)
@@ -121,9 +124,32 @@ def test_an_office_that_counts_its_passes_makes_no_more_even_with_a_lost_record(
 def test_a_lesson_that_was_planned_under_looser_terms_is_not_taught(office):
     chats, lessons = office(range(6)), Lessons()
     size = lessons.plan(chats, dict.fromkeys(range(6), 1), MARKS).lesson
-    lessons.most_passes = 2
+    lessons.passes.spare = 4
     lessons.begin(chats, 1, has_sent_some=False)
     assert [*sent(lessons, chats, size).values()] == [2] * 6
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_no_resume_or_restart_has_a_chat_taught_beyond_the_terms(office, tmp_path, seed):
+    draws, chats, taught, ledger = Random(seed), office(range(6)), Counter(), Ranges()
+    spare = (1, 7, 16, 50, 100)[seed]
+
+    def restarted():
+        for name in draws.choice([(), (), (), [LESSONS], [PASSES], [LESSONS, PASSES]]):
+            (tmp_path / name).unlink(missing_ok=True)
+        lessons = Lessons("digest", tmp_path)
+        lessons.passes.spare, lessons.passes.last_round = spare, draws.randint(round_, MOST_ROUNDS)
+        lessons.passes.note_ledger(ledger)
+        lessons.begin(chats, round_, bool((ledger & round_numbers(round_, 1)).edges))
+        return lessons
+
+    for round_ in range(1, 1 + MOST_ROUNDS):
+        for half in range(SHORT_LESSON // 2), range(SHORT_LESSON // 2, 2 * SHORT_LESSON):
+            lessons = restarted()
+            taught.update(x for index in half for x in {*lessons.batch(chats, index).owners.flat})
+            ledger |= round_numbers(round_, half.stop)
+        lessons.plan(chats, dict.fromkeys(range(6), 1), MARKS)
+    assert 0 < max(taught[each] for each in range(6)) <= spare
 
 
 def test_a_server_that_asks_for_more_than_the_lesson_gets_no_more_text(office):

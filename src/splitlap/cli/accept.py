@@ -23,7 +23,7 @@ def run(arguments: argparse.Namespace) -> int:
     settings = asyncio.run(ask_settings(options))
     give_consent(settings, options.folder)
     print(describe_job(settings))
-    print("This office has accepted it. `client` joins it if the rest of its policy allows that.")
+    print("This office has accepted it. `client` joins it, within the rest of its policy.")
     if not has_cover(settings.job):
         print(f"Its merges may show your words to other offices. {CURES['cover']}")
     return 0

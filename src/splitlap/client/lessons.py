@@ -10,7 +10,7 @@
    until they fill `SHORT_LESSON` micro-batches. Nothing else holds the other kinds, so those share
    as much room, and equally: a few facts would be lost among many labels.
 5. A number may take dozens of passes. So each lesson repeats those kinds twice as often as the
-   last, while most of one is wrong or the loss falls quickly, up to `SHORT_LESSON` times.
+   last, while most of one is wrong or the loss falls quickly, as far as `passes.py` allows.
 
 The record holds digests of chats, and no text. See journal/lessons.md.
 """
@@ -18,6 +18,7 @@ The record holds digests of chats, and no text. See journal/lessons.md.
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 
 import numpy as np
@@ -25,6 +26,8 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from splitlap.client.passes import Passes
+from splitlap.client.policy import passes_in
 from splitlap.protocol.answers import QUICK_FALL, Count
 from splitlap.protocol.marks import Marks
 from splitlap.protocol.rounds import SHORT_LESSON
@@ -44,6 +47,11 @@ class Lesson(Struct):
     repeats: int = 0  # by rule 5
     loss: float = 0  # in the check before it
 
+    @property
+    def passes(self) -> int:
+        """The most copies that it has of one chat."""
+        return max(Counter(chain(*self.batches)).values(), default=0)
+
 
 class Record(Struct):
     snapshot: str = ""  # its digest
@@ -54,10 +62,9 @@ class Record(Struct):
 
 
 class Lessons:
-    most_passes: int | None = None  # over one chat in a lesson, if the office's terms count them
-
     def __init__(self, digest: str = "", job_folder: Path | None = None) -> None:
         self._path, self._record = job_folder and job_folder / LESSONS, Record(digest)
+        self.passes = passes_in(job_folder) if job_folder else Passes()
         with suppress(OSError, ValueError):
             if self._path and (kept := read_sealed(self._path, Record)).snapshot == digest:
                 self._record = kept
@@ -88,7 +95,8 @@ class Lessons:
         lacks_a_kind = bool(wrong.max(initial=0) >= 1 / 2)
         is_worth_more = lacks_a_kind or loss < QUICK_FALL * last.loss
         repeats = max(1, 2 * last.repeats if is_worth_more else last.repeats)
-        lesson = Lesson(self._choose(chats, wrong, repeats), repeats, loss)
+        most = self.passes.for_lesson(self.passes.next_round)
+        lesson = Lesson(self._choose(chats, wrong, repeats, most), repeats, loss)
         self._record.planned = lesson
         self._keep()
         return replace(marks, lesson=len(lesson.batches), lacks_a_kind=lacks_a_kind)
@@ -97,11 +105,14 @@ class Lessons:
         record = self._record
         if record.round == round_:
             return
-        if has_sent_some and self.most_passes:  # it has lost its record of which chats those were
+        most = self.passes.for_lesson(round_)
+        if has_sent_some:  # it has lost its record of which chats those were
             record.lesson = Lesson()
+        elif record.planned and record.planned.passes <= most:  # its terms may have changed
+            record.lesson = record.planned
         else:
-            planned = record.planned if self._allows(record.planned) else None
-            record.lesson = planned or Lesson(self._choose(chats, np.zeros(len(chats)), 1))
+            record.lesson = Lesson(self._choose(chats, np.zeros(len(chats)), 1, most))
+        self.passes.note_lesson(round_, record.lesson.passes)
         record.round, record.planned = round_, None
         self._keep()
 
@@ -110,12 +121,7 @@ class Lessons:
         lesson = self._record.lesson.batches
         return chats.packed(chats.find(lesson[index]) if index < len(lesson) else [])
 
-    def _allows(self, lesson: Lesson | None) -> bool:
-        """Its terms may have changed since that was planned."""
-        copies = Counter(key for batch in lesson.batches for key in batch) if lesson else {}
-        return max(copies.values(), default=0) <= (self.most_passes or SHORT_LESSON)
-
-    def _choose(self, chats: ChatTable, wrong: Shares, repeats: int) -> list[list[int]]:
+    def _choose(self, chats: ChatTable, wrong: Shares, repeats: int, most: int) -> list[list[int]]:
         doubts, kinds = self._doubts(chats), chats.kinds
         least = np.maximum(wrong, LEAST_DOUBT)
         chances = np.where(chats.is_vouched, np.minimum(1, COMPANY * np.maximum(doubts, least)), 0)
@@ -127,7 +133,7 @@ class Lessons:
         of_kinds = np.bincount(kinds[others], sizes[others])
         each = room / max(1, np.count_nonzero(of_kinds))
         chances[others] *= np.maximum(1, each / of_kinds[kinds[others]])
-        chances = np.minimum(chances, min(SHORT_LESSON, self.most_passes or SHORT_LESSON))
+        chances = np.minimum(chances, most)
 
         draws = np.random.default_rng(self._record.round)
         copies = (chances + draws.random(len(chats))).astype(int)
@@ -146,7 +152,7 @@ class Lessons:
     def _keep(self) -> None:
         with suppress(OSError):  # without it, the next lesson is only longer
             if self._path:
-                write_file(self._path, encode_sealed(self._record), sync=bool(self.most_passes))
+                write_file(self._path, encode_sealed(self._record))
 
 
 def _wrong_share_of_kinds(kinds: Indices, checked: Mapping[int, float]) -> Shares:

@@ -6,8 +6,10 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from splitlap.client.passes import UNBOUNDED, Passes
 from splitlap.errors import UserError
 from splitlap.job import Count, Section, job_number
+from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Settings
 from splitlap.protocol.rounds import SHORT_LESSON
 from splitlap.protocol.terms import OBJECTIONS, Objection, Terms, has_cover
@@ -78,46 +80,45 @@ def objection_to(settings: Settings, policy: Policy, node: Path) -> Objection | 
         return "cover"
     if asked.model != joined.model and not is_listed:
         return "model"
-    if policy.max_epochs and asked.epochs > max(policy.max_epochs - joined.rounds, joined.epochs):
+    spent = max(joined.rounds, Passes(folder).spent)
+    if policy.max_epochs and asked.epochs > max(policy.max_epochs - spent, joined.epochs):
         return "epochs"
     if policy.require_consent and not (joined.include(asked) or consent.include(asked)):
         return "consent"
     return None
 
 
-def allowed_rounds(settings: Settings, policy: Policy, node: Path) -> int:
-    """Returns how often the office will teach its chats again, if its answers need that."""
-    train = settings.job.train
-    most = train.most_rounds
-    if policy.max_epochs:
-        spare = policy.max_epochs - train.most_passes
-        spent = _read_terms(
-            job_folder(node, settings.id) / JOINED
-        ).rounds  # under earlier terms too
-        most = min(most, spare) if spent <= spare else 0
+def spare_passes(settings: Settings, policy: Policy, node: Path) -> int:
+    """Returns how often the office's terms let lessons teach a chat, beyond the job's epochs."""
+    folder = job_folder(node, settings.id)
+    epochs = max(settings.job.train.most_passes, _read_terms(folder / JOINED).epochs)
+    most = policy.max_epochs or epochs + UNBOUNDED
     if policy.require_consent:
-        most = min(most, _read_terms(job_folder(node, settings.id) / CONSENT).rounds)
-    return most
+        most = min(most, _read_terms(folder / CONSENT).most_passes)
+    return max(0, most - epochs)
 
 
-def passes_a_round(settings: Settings, policy: Policy) -> int | None:
-    """Returns how often one round may teach a chat, if the office's terms count passes."""
-    train = settings.job.train
-    if not policy.max_epochs:
-        return None
-    return max(1, (policy.max_epochs - train.most_passes) // max(1, train.most_rounds))
+def epochs_left(policy: Policy, folder: Path, account: Account | None) -> int | None:
+    """Returns the passes that rounds have left for text which a lost snapshot may have taught."""
+    if not (policy.max_epochs and account):
+        return policy.max_epochs
+    passes = passes_in(folder)
+    passes.note_ledger(account.server_set)
+    return max(1, policy.max_epochs - passes.spent)
 
 
-def note_joined(settings: Settings, node: Path, rounds: int = 0) -> bool:
-    """Records the terms on which the office trains, with the passes of the rounds that it began.
+def passes_in(folder: Path) -> Passes:
+    """Opens a job's count. Release 0.5.0 kept only the total, which bounds each of its lessons."""
+    total = _read_terms(folder / JOINED).rounds
+    return Passes(folder, min(SHORT_LESSON, total or SHORT_LESSON))
 
-    Returns False if the disk did not take them.
-    """
+
+def note_joined(settings: Settings, node: Path) -> bool:
+    """Records the terms on which the office trains. Returns False if the disk did not take them."""
     path, asked = job_folder(node, settings.id) / JOINED, _terms(settings)
     joined = _read_terms(path)
-    terms = replace(joined if joined.include(asked) else asked, rounds=max(rounds, joined.rounds))
-    if terms != joined:
-        _unwritten[path] = terms
+    if not joined.include(asked):
+        _unwritten[path] = replace(asked, rounds=joined.rounds)
     if path in _unwritten:
         with suppress(OSError):
             write_file(path, encode_sealed(_unwritten[path]))
@@ -139,26 +140,35 @@ def describe_job(settings: Settings) -> str:
     return printable(
         f"Job {job_number(settings.id)} trains {name} (fingerprint {settings.model}) for "
         f"{counted(train.epochs, 'epoch')}"
-        + (f" ({train.most_passes} over chats)" if train.chat_epochs > 1 else "")
-        + f', with adapter = "{model.adapter}"'
-        + (f' and optimizer = "{train.optimizer}".' if train.optimizer else ".")
-        + _describe_rounds(train.most_rounds)
+        f', with adapter = "{model.adapter}"'
+        + (f' and optimizer = "{train.optimizer}". ' if train.optimizer else ". ")
+        + describe_passes(settings)
         + (ANCHORS if train.has_anchors else "")
     )
 
 
-def _describe_rounds(most: int) -> str:
-    if not most:
-        return ""
-    return (
-        f" An office whose answers are not learnt by then has up to {counted(most, 'round')}, each "
-        f"of which may teach a chat {SHORT_LESSON} more times, within its policy's `max_epochs`."
-    )
+def describe_passes(settings: Settings, max_epochs: int | None = None) -> str:
+    """Words how often the job may teach a chat, for every place that asks for consent."""
+    train, asked = settings.job.train, _terms(settings)
+    words = f"It goes over your text {_times(train.epochs)}"
+    if train.chat_epochs > 1:
+        words += f", and over your chats {_times(train.most_passes)}"
+    if (more := min(asked.most_passes, max_epochs or asked.most_passes) - asked.epochs) > 0:
+        words += (
+            ". If your chats' answers are not learnt by then, it goes over those up to "
+            f"{counted(more, 'more time')}"
+        )
+    return f"{words}."
+
+
+def _times(passes: int) -> str:
+    return "once" if passes == 1 else f"up to {passes:,} times"
 
 
 def _terms(settings: Settings) -> Terms:
-    train = settings.job.train
-    return Terms(settings.model, train.most_passes, has_cover(settings.job), train.most_rounds)
+    epochs, rounds = settings.job.train.most_passes, settings.job.train.most_rounds
+    passes = epochs + rounds * SHORT_LESSON
+    return Terms(settings.model, epochs, has_cover(settings.job), rounds, passes)
 
 
 def _read_terms(path: Path) -> Terms:

@@ -18,6 +18,7 @@ from splitlap.client.learner import Learner
 from splitlap.client.lessons import Lessons
 from splitlap.client.own_tensors import has_own_tensors, own_tensors
 from splitlap.client.pacing import pace
+from splitlap.client.policy import epochs_left
 from splitlap.client.requests import ask_folder
 from splitlap.client.scoring import (
     figures_of,
@@ -224,7 +225,7 @@ def office_snapshot(
                 early=options.early,
                 on_progress=partial(_require_leave_to_work, options),
                 rest=options.parts.rest if options.parts else None,
-                max_epochs=options.policy.max_epochs,
+                max_epochs=epochs_left(options.policy, options.job_folder, other),
             ),
         )
     finally:

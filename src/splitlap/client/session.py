@@ -24,7 +24,7 @@ from splitlap.client.dialler import (
 from splitlap.client.learner import Learner
 from splitlap.client.pacing import pace
 from splitlap.client.parts import LaterParts
-from splitlap.client.policy import allowed_rounds, note_joined, passes_a_round
+from splitlap.client.policy import note_joined, spare_passes
 from splitlap.client.preparation import (
     end_early_reading,
     outdated,
@@ -42,7 +42,7 @@ from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.leader.directory import SUPERSEDED
 from splitlap.protocol.ledger import ROUND_EPOCHS, Account, place
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.rounds import SHORT_LESSON, Offer
+from splitlap.protocol.rounds import Offer
 from splitlap.protocol.status import ClientLoad, Ending
 from splitlap.records.dataset import ExclusionWatch, Snapshot, read_accepted
 from splitlap.storage.events import EventLog
@@ -246,19 +246,19 @@ class Office:
 
     def _offer(self) -> Offer:
         options, manifest = self.dialler.options, self.learner.snapshot.manifest
-        self.learner.lessons.most_passes = passes_a_round(self.settings, options.policy)
+        passes = self.learner.lessons.passes
+        passes.spare = spare_passes(self.settings, options.policy, options.folder)
+        passes.last_round = self.settings.job.train.most_rounds
         may_have_repeated = manifest.is_blind or manifest.forerunners
         if may_have_repeated and options.policy.max_epochs:  # so it cannot count its passes
-            return Offer(manifest.chats)
-        return Offer(manifest.chats, allowed_rounds(self.settings, options.policy, options.folder))
+            passes.spare = 0
+        return Offer(manifest.chats, passes.most_rounds)
 
     def _note_round(self, numbers: Ranges) -> None:
         round_ = place(self.core.account.per_epoch, numbers.edges[0])[0] - ROUND_EPOCHS
-        passes = min(SHORT_LESSON, self.learner.lessons.most_passes or SHORT_LESSON)
-        note_joined(self.settings, self.dialler.options.folder, round_ * passes)
         self.dialler.commentary.say(
             f"Some of this office's answers are not learnt yet, so it teaches those again: "
-            f"round {round_} of at most {self.core.offer.most_rounds}."
+            f"round {round_} of at most {self.settings.job.train.most_rounds}."
         )
 
     def _end_if_failed(self, channel: Channel, chore: asyncio.Task[None]) -> None:
@@ -336,6 +336,7 @@ class Office:
             self._note_accepted(welcome.generation)
         self.dialler.served()
         snapshot.note_ledger(self.dialler.options.job_folder, welcome.account)
+        self.learner.lessons.passes.note_ledger(welcome.account.server_set)
         self._say(f"Training with {self.dialler.address}.")
         self.compute.submit(self._compute, [welcome], channel, self.core.session)
         if snapshot.has_feedback and not welcome.takes_feedback:

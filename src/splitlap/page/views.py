@@ -8,12 +8,11 @@ from urllib.parse import quote, unquote_to_bytes
 
 from werkzeug.wrappers import Request
 
-from splitlap.client.policy import describe_job
+from splitlap.client.policy import describe_job, describe_passes
 from splitlap.errors import UserError
 from splitlap.job import job_number
 from splitlap.page.folders import entries, places, typed_path
 from splitlap.page.office import Office
-from splitlap.protocol.rounds import SHORT_LESSON
 from splitlap.protocol.terms import has_cover
 from splitlap.records.documents import Exclusions
 
@@ -55,7 +54,7 @@ def overview(office: Office, request: Request) -> Values:
             "number": job_number(settings.id),
             "description": describe_job(settings),
             "has_cover": has_cover(settings.job),
-            "passes_a_round": SHORT_LESSON,
+            "passes": describe_passes(settings, office.choices.policy.max_epochs),
         }
     return {"state": office.state, "job": job, "errands": office.errands.copy()}
 

@@ -29,7 +29,14 @@ class Terms(Struct, frozen=True):
     model: str  # its fingerprint
     epochs: int
     has_cover: bool
-    rounds: int = 0  # of answers. These bound no job: an office only takes part in no more
+    # For release 0.5.0: a consent's rounds, or the passes that an office had spent in them.
+    rounds: int = 0
+    passes: int = 0  # over one chat, in all. These bound no job: an office only teaches no more
+
+    @property
+    def most_passes(self) -> int:
+        """The page of release 0.5.0 worded each round of a consent as one pass."""
+        return self.passes or self.epochs + self.rounds
 
     def include(self, asked: "Terms") -> bool:
         """Tells whether an office that agreed to these has agreed to `asked`."""
