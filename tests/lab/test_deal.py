@@ -14,8 +14,10 @@ from splitlap.lab.deal import prepare_offices, require_same_text
 from splitlap.lab.notes import write_case_notes
 from splitlap.lab.outputs import LOCK
 from splitlap.records.dealing import assign
+from splitlap.records.families import digest_of
 from splitlap.records.folder import read_documents
 from splitlap.records.report import Report
+from splitlap.records.vouching import Rows
 
 
 def job(data, **local):
@@ -56,6 +58,22 @@ def test_a_file_or_a_flat_folder_is_dealt_whole(corpus, tmp_path):
         assert list(offices) == [f"client-{number}" for number in range(12)]
         assert documents(*offices.values()) == documents(corpus)
         assert offices["client-0"].stat().st_mode & 0o777 == 0o700
+
+
+def test_each_share_vouches_for_what_the_corpus_did(tmp_path):
+    fees = [(f"Fee {n}{mark}", f"${n}") for n in range(9) for mark in "?."]
+    files = {"a.jsonl": [*fees, ("Lone?", "A secret")], "b.vouched.jsonl": [("Hours?", "Nine")]}
+    (data := tmp_path / "flat").mkdir()
+    for name, pairs in files.items():
+        rows = (json.dumps({"prompt": x, "completion": y}) for x, y in pairs)
+        (data / name).write_text("\n".join(rows))
+    vouched = []
+    for share in prepare_offices(job(data, clients=4), tmp_path / "run").values():
+        rows = Rows()
+        for chat in read_documents(share, Report(), lambda each: each):
+            rows.add("share", digest_of(chat), chat)
+        vouched += (row.is_vouched for row in rows.by_file()["share"])
+    assert sorted(vouched) == [False] + [True] * 19
 
 
 def test_a_deal_is_fixed_once_nodes_have_started(corpus, tmp_path):

@@ -33,6 +33,7 @@ from splitlap.records.presence import Stamp
 from splitlap.records.quotations import quotation_digest, quoted_by
 from splitlap.records.report import Report
 from splitlap.records.tree import marks_of
+from splitlap.records.vouching import Rows
 from splitlap.storage.files import replacing, write_file
 from splitlap.text import counted
 
@@ -142,6 +143,7 @@ def _deal(
     """
     report, lengths, families = Report(), array("q"), Families()
     seen: dict[bytes, list[int]] = {}
+    rows = Rows()
     held, quotations = defaultdict[str, set[bytes]](set), dict[bytes, str]()
 
     def note(file: str, mail: Mail) -> None:
@@ -158,7 +160,10 @@ def _deal(
             held[file].update(
                 *(x.piece.digests for x in lines), () if lines else _digests(document)
             )
-            if (digest := digest_of(document)) not in seen:
+            digest = digest_of(document)
+            if not isinstance(document, Text):
+                rows.add(file, digest, document)
+            if digest not in seen:
                 own = _digests(document) if holders else ()
                 seen[digest] = [holders[name] for name in own if name in holders]
                 families.enter(digest, document, lines, is_known=True)
@@ -184,9 +189,11 @@ def _deal(
         owners = _sent_back(owners, votes)[groups]
         for earlier in [*dealt.glob(SHARES), *dealt.glob(f"client-*/{IGNORE_FILE}")]:
             earlier.unlink()
-        for client in range(clients):
+        shares, names = [np.flatnonzero(owners == client) for client in range(clients)], [*seen]
+        twice = rows.to_give_twice([names[each] for each in own] for own in shares)
+        for client, own in enumerate(shares):
             with replacing(dealt / f"client-{client}" / SHARE) as share:
-                for each in np.flatnonzero(owners == client):
+                for each in [*own, *(x for x in own if names[x] in twice)]:
                     share.write(os.pread(scratch.fileno(), sizes[each], starts[each]))
     write_file(dealt / QUOTATIONS, msgspec.msgpack.encode(quotations))
     return dict(held)

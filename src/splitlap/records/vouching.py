@@ -15,6 +15,7 @@ An answer with a replaced word is never vouched for. See journal/vouching.md.
 import re
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Sequence
+from itertools import chain
 from typing import Literal, NamedTuple
 
 from splitlap.records.document import Chat, strings
@@ -76,6 +77,15 @@ class Rows:
             file: rows_in(file, [(digest, own) for digest, x in chats if (own := wanted(x))])
             for file, chats in self._chats.items()
         }
+
+    def to_give_twice(self, shares: Iterable[Iterable[bytes]]) -> set[bytes]:
+        """Finds the chats that these shares of a corpus must repeat, to vouch as the corpus did."""
+        said, twice = dict(chain(*self._chats.values())), set[bytes]()
+        whole = [*chain(*self.by_file().values())]
+        for share in shares:
+            rows = rows_in("", [(digest, said[digest]) for digest in share if digest in said])
+            twice.update(row.digest for row in rows if not row.is_vouched)
+        return {x.digest for x in whole if x.is_insisted or (x.is_vouched and x.digest in twice)}
 
 
 def where_replaced(written: Chat, taught: Chat) -> Replaced:
