@@ -190,10 +190,10 @@ def _deal(
         for earlier in [*dealt.glob(SHARES), *dealt.glob(f"client-*/{IGNORE_FILE}")]:
             earlier.unlink()
         shares, names = [np.flatnonzero(owners == client) for client in range(clients)], [*seen]
-        twice = rows.to_give_twice([names[each] for each in own] for own in shares)
-        for client, own in enumerate(shares):
+        twice = rows.to_give_twice([names[each] for each in x] for x in shares)
+        for client, places in enumerate(shares):
             with replacing(dealt / f"client-{client}" / SHARE) as share:
-                for each in [*own, *(x for x in own if names[x] in twice)]:
+                for each in [*places, *(x for x in places if names[x] in twice)]:
                     share.write(os.pread(scratch.fileno(), sizes[each], starts[each]))
     write_file(dealt / QUOTATIONS, msgspec.msgpack.encode(quotations))
     return dict(held)
