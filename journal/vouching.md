@@ -23,7 +23,7 @@ A lone fee and a lone confidence have the same shape, so no further rule was tri
 | A folder called `vouched` | Accounts have such folders already. |
 | **`.vouched` in the name** | Chosen. Every command sees it, it moves with the file, and a reread notices it. |
 
-Two rows that only share their first turns do not vouch for those. Logs with a row for each turn, and exports with branches, would otherwise vouch for every opening.
+Only a row's last answer counts towards two. A log with a row for each turn would otherwise vouch for nearly all of itself. To count shared turns once was not enough, since such a log may put the time in its system prompt, or drop the oldest turns.
 
 A chat whose *question* has a replaced word may be repeated if its answer has none, since labels of cases with names in them need rounds too. It is still not judged.
 

@@ -78,6 +78,7 @@ def office(tmp_path):
         {"FAQ.Vouched/fees.jsonl": [FEE], "vouched/unvouched.jsonl": [SECRET]},
         {"a.jsonl": [FEE, FEE, SECRET], "copy of a.jsonl": [SECRET]},
         {"a.jsonl": [FEE, FEE, SECRET, (*SECRET, "Where?", "In the loft.")]},  # a row a turn
+        {"a.jsonl": [FEE, FEE, SECRET, ("At noon: " + SECRET[0], SECRET[1], "Where?", "Above.")]},
         {"a.jsonl": [FEE, FEE, (*SECRET, "Thanks.", "Gladly."), ("Hi", "Hello", "Ta", "Gladly.")]},
     ],
 )

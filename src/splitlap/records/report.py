@@ -95,7 +95,7 @@ class Report(msgspec.Struct):
     @property
     def needs_a_look(self) -> bool:
         notes = self.skipped, self.waiting, self.held_families, self.main_family
-        return any(notes) or self.lacks_record
+        return any(notes) or self.lacks_record or bool(self.lone or self.altered)
 
     @property
     def too_long(self) -> TooLong:

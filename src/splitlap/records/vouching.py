@@ -5,8 +5,8 @@ them apart. The office says which is which, in one of three ways:
 
 1. The file's name, or a folder's, has `.vouched`, as in `fees.vouched.csv`.
 2. One file has the chat in two rows.
-3. One file has each of its answers in two rows. Turns that two rows share count once, since a log
-   may have a row for each turn.
+3. Each of its answers ends two of one file's rows. Earlier turns do not count, since a log may have
+   a row for each turn, with all that came before it.
 
 By the first two it *insists* on that very chat, which is then never held out or left unreplayed.
 An answer with a replaced word is never vouched for. See journal/vouching.md.
@@ -40,12 +40,8 @@ class Row(NamedTuple):
 def rows_in(file: str, chats: Sequence[tuple[bytes, Sequence[Answer]]]) -> list[Row]:
     """Takes all of a file's chats, each as its digest and its plain answers."""
     copies, distinct = Counter(digest for digest, _ in chats), dict(chats)
-    pieces, holders = defaultdict(set), defaultdict(set)
-    for digest, own in distinct.items():
-        for answer in own:
-            pieces[answer.said].add(answer.piece)
-            holders[answer.said].add(digest)
-    twice = {said for said in pieces if len(pieces[said]) > 1 and len(holders[said]) > 1}
+    endings = {(own[-1].said, own[-1].piece) for own in distinct.values() if own}
+    twice = {said for said, count in Counter(said for said, _ in endings).items() if count > 1}
     rows, is_whole = [], bool(VOUCHED_NAME.search(file))
     for digest, own in distinct.items():
         is_insisted = is_whole or copies[digest] > 1

@@ -44,8 +44,8 @@ NOT_MENDED = (
     "offices that answer one question differently"
 )
 NOT_REPEATED = (
-    "These have chats that are wrong or not judged, and that no round may repeat, such as letters, "
-    "and facts that they have not vouched for"
+    "These have chats that are not judged, or are wrong and get no round. That is usual for "
+    "letters, and a file of facts gets rounds if its name has .vouched"
 )
 
 
