@@ -211,7 +211,6 @@ class Office:
                 has_feedback=self.learner.snapshot.has_feedback or self.learner.test.has_feedback,
                 has_start=self.learner.start is not None,
                 chats=self.learner.snapshot.manifest.first_chats,
-                secret=self.dialler.credentials.secret,
             )
         )
         chores = [
