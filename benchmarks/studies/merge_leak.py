@@ -173,7 +173,7 @@ if __name__ == "__main__":
     parser.add_argument("--unsigned", action="store_true", help="keep their mean, as at the start")
     parser.add_argument("--anchors", action="store_true", help="read them, in place of trips")
     parser.add_argument("--filled", action="store_true", help="noise fills up a thin merge")
-    parser.add_argument("--unshaped", action="store_true", help="as in a first merge")
+    parser.add_argument("--young", action="store_true", help="read a job's first merge")
     parser.add_argument("--gradients", type=Path, help="a folder to keep them in, for --read")
     options = parser.parse_intermixed_args()
     keep_freed_memory()

@@ -13,7 +13,7 @@ an answer that was learnt for certain, and is wholly forgotten. With `--anchors`
 prose: they pull the base model to one that was taught them once.
 
 With `--filled`, a merge that lacks its cover is stepped as a checkpoint's is, with noise for the
-rest. With `--unshaped` it is the job's first, so the optimizer has no scales to shape that noise by.
+rest. With `--young` it is the job's first, so the optimizer has no scales yet.
 """
 
 import json
@@ -94,7 +94,7 @@ class Merges:
         self._layout = Layout.of(self._raw(0))
         self._learnt = Learnt(self._layout, self._job)
         self._optimizer = BlockOptimizer(self._layout, self._job, shared=True)
-        for first in () if study.options.unshaped else EARLIER[::EARLIER_SIZE]:
+        for first in () if study.options.young else EARLIER[::EARLIER_SIZE]:
             self._step(self._noise(range(first, first + EARLIER_SIZE)), EARLIER_SIZE)
         self._state = self._optimizer.state()
 

@@ -5,7 +5,7 @@ import shutil
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -201,8 +201,7 @@ async def leading(tier, **fields):
     await tier.look()
     await node.watch.take_commit()
     begin = Begin(1, node.watch.job, {"a": ""}, tier.kept[-1].reference, False)
-    shared = Mock(unopened=0, has_only_waited=False)
-    member = Mock(salvage=None, shared_block=AsyncMock(return_value=shared))
+    member = Mock(salvage=None)
     return Committer(begin, start, member, node.watch, Mock(), node.copies, Mock(), Mock())
 
 

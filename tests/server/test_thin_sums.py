@@ -48,16 +48,13 @@ def test_a_checkpoint_adds_no_noise_to_a_sum_that_has_its_cover():
     assert changes[0].equal(changes[1]) and not changes[0].equal(changes[2])
 
 
-@pytest.mark.parametrize("real", [0.01, 0.25])
-def test_the_text_has_its_share_of_a_filled_sum_at_any_scale(real):
-    stack = torch.randn(2, 300, 300, generator=torch.Generator().manual_seed(0))
-    stack[1] *= 1e-6
-    for own, whole in zip(stack, filled(stack, real), strict=True):
-        share = float((own * whole).sum() / own.square().sum())
-        assert share == pytest.approx(real**0.5, abs=0.02)
-        assert float(whole.norm() / own.norm()) == pytest.approx(1, abs=0.02)
-    assert filled(stack, real).equal(filled(stack.clone(), real))
-    assert not filled(torch.zeros(1, 4, 4), real).any()
+@pytest.mark.parametrize(("real", "scale"), [(0.01, 1), (0.25, 1e-6)])
+def test_the_text_has_its_share_of_a_filled_sum_at_any_scale(real, scale):
+    own = scale * torch.randn(300, 300, generator=torch.Generator().manual_seed(0))
+    whole = filled(own, real)
+    assert float((own * whole).sum() / own.square().sum()) == pytest.approx(real**0.5, abs=0.02)
+    assert float(whole.norm() / own.norm()) == pytest.approx(1, abs=0.02)
+    assert whole.equal(filled(own.clone(), real)) and not filled(0 * own, real).any()
 
 
 @pytest.mark.parametrize("count", [0, 1, BATCH])

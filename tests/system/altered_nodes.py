@@ -20,6 +20,7 @@ from splitlap.job import Job, Model
 from splitlap.lab.faults import nonsense
 from splitlap.lab.faults.plan import Fault
 from splitlap.lab.outputs import FAULTS
+from splitlap.learning import filling
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.layout import Learnt
 from splitlap.operator.control import request_stop
@@ -163,7 +164,13 @@ def with_short_logs(words):
 def with_no_deadlines(words):
     """For a job whose exact result is checked: no office is given up for a busy machine's delay."""
     session.LEAST_STALL_SECONDS = scoring.LEAST_SECONDS_AWAITED = dialler.DOUBT_SECONDS = FOR_EVER
+    filling._white = known_noise
     return main(words)
+
+
+def known_noise(tensor):
+    """The real noise changes with a sum's rounding, so no reference could follow it."""
+    return torch.randn(tensor.shape, generator=torch.Generator().manual_seed(0)).to(tensor.device)
 
 
 def with_no_cover(words):

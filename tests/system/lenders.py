@@ -6,7 +6,7 @@ import signal
 import time
 
 import lagging
-from altered_nodes import folder_of, with_known_gradients
+from altered_nodes import folder_of, with_known_gradients, with_no_deadlines
 from msgspec.structs import replace
 
 from splitlap.cli.main import main
@@ -23,6 +23,10 @@ def start(words, then=main):
     Broker._overloads = lambda self: dict.fromkeys(self._placement.servers, 1)
     Broker.terms = lambda *given: replace(terms(*given), is_slow=True)
     return lagging.start(words, then)
+
+
+def start_exactly(words):
+    return start(words, with_no_deadlines)
 
 
 def start_with_failing_lenders(words, strikes_leader=False):

@@ -33,7 +33,7 @@ def test_lockstep_with_lent_passes_and_own_cuts_equals_unsplit_training(lab):
     write_builtin_model(lab.model, layers=4, width=32)
     lab.write_notes(offices=3, notes=6)
     job = lab.job(*EXACT, *CUTS, "train.batch=3", "local.servers=2")
-    summary = lab.complete(job, entry="lenders:start")
+    summary = lab.complete(job, entry="lenders:start_exactly")
     assert any(line["client"] == "client-0" for line in lent(lab))
     assert_equals_unsplit_training(lab, job, summary)
 

@@ -1,9 +1,11 @@
 """Real servers and clients compute what unsplit peft training computes."""
 
 from collections import defaultdict
+from unittest.mock import patch
 
 import pytest
 import torch
+from altered_nodes import known_noise
 from tiny_models import FAMILIES, RANK, Unsplit, relative_error, write_model
 
 from splitlap.job import with_settings
@@ -12,7 +14,7 @@ from splitlap.learning.model import describe, initial_weights
 from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.records.snapshot import Snapshot
 from splitlap.server.collective import Collective
-from splitlap.server.replica import Replica
+from splitlap.server.replica import Merging, Replica
 
 EXACT = [
     "train.mode=sync",
@@ -57,6 +59,8 @@ class PlainSum:
 class Soap:
     """The product's own rule, on one server. test_optimizer.py checks its arithmetic."""
 
+    merging = None
+
     def __init__(self, layout, job, weights, shared_width=None):
         self.weights = weights
         alone = Collective.alone("cpu")
@@ -64,7 +68,7 @@ class Soap:
 
     def take(self, gradient, tokens, count, batch):
         self.replica.accumulate(gradient, tokens, count)
-        self.weights = self.replica.step(batch, 0)
+        self.weights = self.replica.step(batch, 0, merging=self.merging)
 
 
 class Reference:
@@ -90,7 +94,15 @@ class Reference:
         weights = client_weights, self.server.weights
         return *self.model.loss_and_gradients(*weights, input_ids, labels), (labels >= 0).sum()
 
-    def version(self, micro_batches):
+    def version(self, micro_batches, is_saved):
+        self.merger.merging = Merging(steps_all=True) if is_saved else None
+        if micro_batches:
+            self._learn(micro_batches)
+        elif is_saved and isinstance(self.merger, Soap):
+            self.merger.take(None, 0, 0, self.batch)
+        self.shared = self.learnt.put(self.shared, self.merger.weights)
+
+    def _learn(self, micro_batches):
         batches = [self.snapshots[name].batch(0, index) for name, index in micro_batches]
         passes = [self.pass_over(self.shared, batch) for batch in batches]
         _, _, server, tokens = map(sum, zip(*passes, strict=True))
@@ -100,7 +112,6 @@ class Reference:
             padding = sum((labels < 0).mean() for _, labels in batches)
             self.merger.replica.accumulate(torch.zeros(1), 0, 0, prose_padding=padding)
         self.merger.take(sum(self.learnt.evened(each[1]) for each in passes), *sizes)
-        self.shared = self.learnt.put(self.shared, self.merger.weights)
 
     def held_out_loss(self):
         passes = [
@@ -121,8 +132,10 @@ def versions_of(lab):
 def assert_equals_unsplit_training(lab, job, summary):
     reference, versions = Reference(lab, job), versions_of(lab)
     assert summary.loss_before == pytest.approx(reference.held_out_loss(), abs=1e-4)
-    for micro_batches in versions.values():
-        reference.version(micro_batches)
+    saved_at = {line["version"] for line in lab.events("server-*", "commit")}
+    with patch("splitlap.learning.filling._white", known_noise):
+        for number in range(max(saved_at)):
+            reference.version(versions.get(number), number + 1 in saved_at)
     assert summary.loss_after == pytest.approx(reference.held_out_loss(), abs=1e-4)
     saved, (client, server) = load_checkpoint(lab.out), initial_weights(lab.model, job)
     assert relative_error(saved.client - client, reference.shared - client) < TOLERANCE

@@ -9,6 +9,7 @@ from splitlap.learning.layout import first_layers_a
 from splitlap.learning.model import initial_weights
 from splitlap.operator.checkpoints import load_checkpoint
 
+EXACTLY = "altered_nodes:with_no_deadlines"
 CUTS = [
     "model.client_layers=3",
     'model.cuts=[{client="client-0",layers=1,window=4},{client="client-1",layers=2,window=1}]',
@@ -25,13 +26,13 @@ def deep(lab):
 def test_in_lockstep_they_equal_unsplit_training(deep):
     deep.write_notes(offices=3, notes=6)
     job = deep.job(*EXACT, *CUTS, "train.batch=3")
-    assert_equals_unsplit_training(deep, job, deep.complete(job))
+    assert_equals_unsplit_training(deep, job, deep.complete(job, entry=EXACTLY))
 
 
 def test_so_they_do_when_a_pass_has_many_micro_batches(deep):
     deep.write_notes(offices=3, notes=6)
     job = deep.job(*EXACT, *CUTS, "train.batch=9", "train.window=4", "local.servers=1")
-    summary = deep.complete(job, entry="altered_nodes:with_no_deadlines")
+    summary = deep.complete(job, entry=EXACTLY)
     assert_equals_unsplit_training(deep, job, summary)
 
 
@@ -39,7 +40,7 @@ def test_so_they_do_above_a_frozen_layer_of_which_no_office_gets_news(deep):
     deep.write_notes(offices=3, notes=6)
     cuts = 'model.cuts=[{client="client-0",layers=2,window=1}]', "model.freezes_first=true"
     job = deep.job(*EXACT, "model.client_layers=3", *cuts, "train.batch=3")
-    assert_equals_unsplit_training(deep, job, deep.complete(job))
+    assert_equals_unsplit_training(deep, job, deep.complete(job, entry=EXACTLY))
     news = (
         {x["size"] for x in deep.events(f"client-{n}", "adopt") if not x["whole"]} for n in "01"
     )

@@ -269,9 +269,8 @@ class BlockOptimizer:
         def direct(names: tuple[str, ...], rule: Rule) -> None:
             if self.rare and is_a(names[0]) and not of_a:
                 return
-            stack = torch.stack([views[name] for name in names])
             share = of_a.real if of_a and is_a(names[0]) else real or 1
-            stack = filled(stack, share, rule.like_gradients if isinstance(rule, Soap) else None)
+            stack = torch.stack([filled(views[name], share) for name in names])
             if not isinstance(rule, Soap):
                 stack = rule.direction(stack[0], self.steps, damping)[None]
             elif of_a and is_a(names[0]):

@@ -63,7 +63,8 @@ class Soap:
 
     def direction(self, gradient: Tensor, steps: int, damping: float) -> Tensor:
         state = self.state
-        turned = state["left"].mT @ self._tiles(gradient) @ state["right"]
+        tiles = gradient.view(self._grid).transpose(1, 2).flatten(0, 1)
+        turned = state["left"].mT @ tiles @ state["right"]
         newest = self._weight_of_newest(steps)
         state["left_gram"].baddbmm_(turned, turned.mT, beta=1 - newest, alpha=newest)
         state["right_gram"].baddbmm_(turned.mT, turned, beta=1 - newest, alpha=newest)
@@ -74,10 +75,10 @@ class Soap:
         if self._beta:
             turned = state["momentum"].lerp_(turned, 1 - self._beta) / (1 - self._beta**steps)
         turned /= self._divisor(steps, damping)
-        direction = self._turned_back(turned)
+        tiles = state["left"] @ turned @ state["right"].mT
         if (steps + self._phase) % min(TURN_EVERY, steps // 2 + 1) == 0:
             self._turn(steps)
-        return direction
+        return torch.unflatten(tiles, 0, self._grid[::2]).transpose(1, 2).reshape(self._shape)
 
     def take_over_mean(self, owed_steps: int | None) -> None:
         """Makes a loaded `mean` safe, whatever the lag was when it was saved, and is now.
@@ -90,17 +91,6 @@ class Soap:
         of_momentum = self._beta / (1 - self._beta)  # the steps that it is still to take
         self.state["momentum"].add_(self.state["mean"], alpha=(owed_steps or 0) / of_momentum)
         self.state["mean"].zero_()
-
-    def like_gradients(self, white: Tensor) -> Tensor:
-        """Gives white noise the variances of the past gradients. It stays white if there are none."""
-        return self._turned_back(self._tiles(white) * _deviation(self.state["variance"]))
-
-    def _tiles(self, stack: Tensor) -> Tensor:
-        return stack.view(self._grid).transpose(1, 2).flatten(0, 1)
-
-    def _turned_back(self, turned: Tensor) -> Tensor:
-        tiles = self.state["left"] @ turned @ self.state["right"].mT
-        return torch.unflatten(tiles, 0, self._grid[::2]).transpose(1, 2).reshape(self._shape)
 
     def right_gram(self) -> Tensor:
         """Returns the running mean of GᵀG for each matrix of a stack, with 0 between tiles."""
