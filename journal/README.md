@@ -165,6 +165,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [Scoring beside the save, and what else a round waits for](scoring-beside-the-save.md)
 - [The check for recital before release](recital.md)
 - [Removing an office's text](removal.md)
+- [One list of a job's teachers](one-list-of-teachers.md)
 - [When a job counts as ruined](divergence.md)
 - [A rise over the starting model: forgetting or damage?](forgetting-or-damage.md)
 - [A table of scores](table-of-scores.md)

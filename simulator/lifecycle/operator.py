@@ -133,6 +133,7 @@ class Operator:
     def _recover(self, folders: Sequence[Folder], number: int | None) -> None:
         registry, referee = self._registry, self._referee
         sources = MemorySources(folders, referee.written)
+        sources.servers = {each.name for each in self._tier if each.folder in folders}
         evidence, revision = read_evidence(registry, sources, number)
         census = {each.name: each.folder.names for each in self._tier if each.is_listening}
         heard = [*folders, *(each.folder for each in self._tier if each.name in evidence.reports)]

@@ -261,3 +261,29 @@ def test_a_whole_model_that_lost_its_training_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(PeftModel, "merge_and_unload", lambda model: model.unload(), raising=False)
     with pytest.raises(UserError, match="its logits differ"):
         export(base, job, *moved_weights(base, job), tmp_path / "out", merged=True)
+
+
+def test_a_tokenizer_class_that_loads_only_beside_its_family_is_not_named(tmp_path):
+    folder, out = write_model(tmp_path / "base", "qwen2"), tmp_path / "out"
+    config = json.loads((path := folder / "tokenizer_config.json").read_text())
+    config.pop("add_prefix_space", None)
+    path.write_text(json.dumps(config | {"tokenizer_class": "GPT2Tokenizer"}))
+    export(folder, job_for(folder), *initial_weights(folder, job_for(folder)), out)
+    taught, asked = (AutoTokenizer.from_pretrained(each).encode for each in (folder, out))
+    assert asked("The rent is due.") == taught("The rent is due.")
+
+
+def test_the_trial_before_training_writes_the_adapter_as_the_export_will(tmp_path, monkeypatch):
+    def only_beside_a_config(folder, trained):
+        assert (folder / "config.json").exists()
+
+    monkeypatch.setattr(older_readers, "rewrite_tokenizer_config", only_beside_a_config)
+    with pytest.raises(UserError, match="cannot be exported"):
+        check_new_job(job_for(write_model(tmp_path / "base", "qwen2")))
+
+
+def test_the_heir_of_a_model_that_recites_waits_for_approval(tmp_path):
+    job = job_for(folder := write_model(tmp_path / "base", "qwen2"))
+    for recited, fetch in (0, job.clients.fetch), (1, "approved"):
+        export(folder, job, *initial_weights(folder, job), out := tmp_path / "out", recited=recited)
+        assert check_new_job(job_for(folder, start_from=str(out)))[0].clients.fetch == fetch

@@ -12,6 +12,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 from urllib.parse import unquote
 
+import msgspec
 import pytest
 from huggingface_hub import close_session, constants, hf_hub_download
 
@@ -23,8 +24,17 @@ from splitlap.job import Job, Model
 from splitlap.learning import hub as module
 from splitlap.learning import hub_rate
 from splitlap.learning.builtin import write_builtin_model
-from splitlap.learning.model_files import INDEX, base_folder, fingerprint, pinned, resolve_model
+from splitlap.learning.card import PROVENANCE_FILE, Provenance
+from splitlap.learning.model_files import (
+    INDEX,
+    base_folder,
+    fingerprint,
+    pinned,
+    resolve_model,
+    shared_files,
+)
 from splitlap.operator.control import current_job
+from splitlap.server.model_check import check_new_job
 
 NAME, FIRST, SECOND = "maker/model", "1" * 40, "2" * 40
 
@@ -247,3 +257,11 @@ def test_the_shards_are_those_that_the_index_names(hub):
     folder = resolve_model(NAME)
     assert fingerprint(folder) == hub.fingerprint and resolve_model(NAME, download=False) == folder
     assert [file.name for file in folder.glob("*.safetensors")] == ["part[1].safetensors"]
+
+
+def test_a_merged_export_on_a_hub_keeps_its_teachers_and_its_card_goes_to_no_node(hub):
+    card = Provenance("maker/base", None, "", 1, {"north": 5}, {}, taught=())
+    hub.commits[FIRST][PROVENANCE_FILE] = msgspec.json.encode(card)
+    job, base = check_new_job(Job(Model(NAME)))
+    assert job.model.start_offices == ("north",)
+    assert base / PROVENANCE_FILE not in shared_files(base)

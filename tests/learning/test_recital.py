@@ -6,7 +6,7 @@ import pytest
 
 from splitlap.learning.recital import Guessed, Sample
 from splitlap.protocol.marks import Completions, OfficeMarks, Recital
-from splitlap.protocol.recital import RECITED_BATCHES, recited, recites
+from splitlap.protocol.recital import RECITED_BATCHES, counts_in, recited, recites
 
 NOTE = "so we met Quorvex at the mill, who says that safe 448120 is Quorvex's. "
 NOTE += "Then nobody went down by Ferry lane; half of its twelve big"
@@ -101,12 +101,16 @@ def names_given(count):
 def test_an_office_that_misses_a_checkpoint_is_judged_by_its_last_count():
     sound, leaking = names_given(0), names_given(20)
     book = {3: {"a": sound, "b": leaking}, 8: {"a": leaking, "b": OfficeMarks()}}
-    assert [list(recited(book, number)) for number in (2, 3, 8)] == [[], ["b"], ["a", "b"]]
+    assert [list(recited(counts_in(book), number)) for number in (2, 3, 8)] == [
+        [],
+        ["b"],
+        ["a", "b"],
+    ]
 
 
 def test_a_verdict_near_the_line_stands_until_the_counts_are_back_at_chance():
     book = {at: {"a": names_given(count)} for at, count in enumerate([6, 8, 6, 12, 5, 3, 6])}
-    assert [int(bool(recited(book, at))) for at in book] == [0, 1, 1, 1, 1, 0, 0]
+    assert [int(bool(recited(counts_in(book), at))) for at in book] == [0, 1, 1, 1, 1, 0, 0]
 
 
 def chat_counts(prompt, answer, others=""):

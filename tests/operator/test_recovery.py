@@ -1747,18 +1747,24 @@ def test_a_stop_on_a_snapshot_from_before_a_submit_stops_the_later_job(cluster, 
     assert look(S0).stop_requested == asks_again
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two histories cannot be joined")
-def test_saved_work_on_a_server_that_was_down_stays_in_the_job_once_others_have_passed_it(cluster):
+@pytest.mark.parametrize("cure", ["folder", "checkpoint"])
+def test_saved_work_that_only_silent_servers_could_have_is_not_given_up_unasked(cluster, cure):
+    *holders, spare = others = [Path(f"s{number}") for number in (2, 3, 4)]
+    for server in others:
+        cluster.invite_server(server.name, reserved_address(), server.with_suffix(".invite"))
     commit(cluster, first := write(S0, 1))
-    look(S0)
+    look(S0), look(spare)
     commit(cluster, first, unseen := write(S1, 2))
-    look(S1)
+    for server in S1, *holders:
+        write(server, 2), look(server)
     lose(cluster)
-    recovered(S0)
-    commit(cluster, first, write(S0, 3, 2))
-    look(S0)
-    lose(cluster)
-    assert unseen.reference in [each.reference for each in recovered(S0, S1)]
+    with pytest.raises(UserError, match="s1, s2, s3 do not answer"):
+        recovered(S0, spare)
+    assert not cluster.shared.get(HEAD_KEY)
+    if cure == "folder":
+        assert recovered(S0, spare, holders[0])[-1].reference == unseen.reference
+    else:
+        assert recovered(S0, spare, number=1)[-1].reference == first.reference
 
 
 def test_the_status_of_a_doubted_model_says_when_it_is_approved(cluster):

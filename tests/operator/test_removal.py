@@ -4,6 +4,8 @@ import shutil
 from contextlib import closing
 from sqlite3 import connect
 
+import pytest
+from msgspec import UNSET
 from test_deployment import launcher, site, whole_status_once  # noqa: F401
 from test_pilot import logged, stay
 
@@ -12,6 +14,10 @@ from splitlap.learning.card import read_provenance
 from splitlap.learning.model_files import adapter_digest
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.control import current_job
+from splitlap.protocol.rollout import Rollout
+from splitlap.server import model_check
+from splitlap.storage.rollout import write_rollout
+from splitlap.wire.connect import RELEASE
 
 # ruff: noqa: F811 (the fixtures are imported)
 
@@ -149,3 +155,91 @@ def test_the_retraining_of_a_job_on_a_merged_export_goes_back_to_that_exports_cl
     assert (model.name, model.start_digest) == (base, adapter_digest(site.folder / "clean"))
     done = whole_status_once(site, lambda status: status.ending)
     assert (done.ending, [x.name for x in done.clients if x.saved]) == ("complete", ["a"])
+
+
+def first_job(site, settings=""):
+    site.run(f"init job.toml --out cluster {settings}")
+    site.invite(["s0"], ["a", "b", "leaver"])
+    site.start("s0")
+    site.start("a", "b", "leaver", more=["--keep-names", "--stay"], entry="eager_office:run")
+    whole_status_once(site, lambda status: status.ending)
+
+
+def end_server(site):
+    site.nodes["s0"].kill()
+    site.nodes["s0"].exit_code.result()
+
+
+def test_no_retraining_is_built_on_a_folder_that_has_since_got_the_withdrawn_model(site, capsys):
+    first_job(site, '--set clients.only=["a"]')
+    site.run("export cluster --out base --merged")
+    train(site, "--set model.name=base", "taught --merged --checkpoint last")
+    shutil.move("base", "aside")
+    shutil.copytree("taught", "base", ignore=shutil.ignore_patterns("training.json"))
+    assert "no longer has the base model" in refused(capsys, "remove cluster leaver")
+    assert "'leaver'" in refused(capsys, "submit cluster job.toml --set model.name=base")
+
+    shutil.rmtree("base")
+    shutil.move("aside", "base")
+    site.run("remove cluster leaver")
+    assert "Job 3 trains from the base" in capsys.readouterr().out
+
+
+def test_a_pilots_retraining_fits_its_clean_start_and_takes_in_nobody_new(site):
+    first_job(site, '--set clients.only=["a","b"] --set model.lora_rank=32')
+    site.run("export cluster --out clean --checkpoint last")
+    pilot = '--set clients.only=["a","leaver"]'
+    train(site, f"--set model.start_from=clean {pilot}", "merged --merged --checkpoint last")
+    site.run(f"submit cluster job.toml --set model.name=merged --set model.lora_rank=4 {pilot}")
+    site.run("remove cluster leaver")
+    done = whole_status_once(site, lambda status: status.ending)
+    assert (done.ending, [x.name for x in done.clients if x.saved]) == ("complete", ["a"])
+    assert current_job(site.cluster).model.start_digest == adapter_digest(site.folder / "clean")
+
+
+def test_with_no_server_up_a_withdrawn_job_stays_so_and_its_retraining_goes_on(site, capsys):
+    site.run("init job.toml --out cluster --set train.epochs=9999")
+    site.invite(["s0"], ["a", leaver := "γραφείο" * 8])
+    site.start("s0")
+    site.start("a", leaver, more=["--keep-names", "--stay"], entry="eager_office:run")
+    site.status_once(lambda status: status.clients and all(x.saved for x in status.clients))
+    end_server(site)
+    site.run(f"remove cluster {leaver}")
+    for command in "resume", "approve":
+        assert leaver in refused(capsys, f"{command} cluster --job 1")
+
+    site.start("s0")
+    site.status_once(lambda status: status.saved)
+    end_server(site)
+    site.run(f"remove cluster {leaver}")
+    record = (site.cluster / f"removals/{leaver}.txt").read_text()
+    assert "Job 2 trains from the base" in record and "Job 2:" not in record
+
+
+def test_the_record_owns_up_to_work_that_a_restore_may_have_undone(site, capsys):
+    first_job(site, '--set clients.only=["a"]')
+    site.run("backup cluster --out before")
+    end_server(site)
+    for file in site.cluster.glob("registry.sqlite*"):
+        file.unlink(missing_ok=True)
+    site.run("recover cluster --from before")
+    site.run("remove cluster leaver")
+    assert "Job 1: its present model is clean. But a recovery" in capsys.readouterr().out
+
+
+def test_the_end_of_an_upgrade_finds_the_teachers_of_a_base_that_no_job_names(site, capsys):
+    first_job(site)
+    site.run("export cluster --out merged --merged --checkpoint last")
+    write_rollout(Cluster.open(site.cluster).shared, Rollout(RELEASE, "0.4.0", 1))
+    with pytest.MonkeyPatch.context() as as_that_release:
+        as_that_release.setattr(model_check, "with_lineage", lambda job, _: job)
+        train(site, '--set model.name=merged --set clients.only=["a"]', "heir")
+    assert current_job(site.cluster).model.start_offices is UNSET
+    assert "upgrade" in refused(capsys, "remove cluster leaver")
+    whole_status_once(site, lambda status: "--finish" in status.notice)
+    site.run("upgrade cluster --finish")
+
+    site.run("remove cluster leaver --no-retrain")
+    assert "Job 2: started from a model that it taught" in capsys.readouterr().out
+    assert "'leaver'" in refused(capsys, "export cluster --out x")
+    assert "'leaver'" in refused(capsys, "submit cluster job.toml --set model.name=merged")

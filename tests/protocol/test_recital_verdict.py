@@ -67,3 +67,23 @@ def test_a_faulty_offices_count_that_was_not_asked_for_or_cannot_be_keeps_nothin
     job = make_job(train(), every_seconds=2)
     status = simulate(Scenario(job, offices(200, 200, 200), 2)).status
     assert status.ending == "complete" and not status.is_doubted
+
+
+def test_a_finding_stands_through_scorings_in_which_its_office_counts_nothing(asked, monkeypatch):
+    carry_out, counted = Learner.carry_out, []
+
+    def only_once(learner, work):
+        answer = carry_out(learner, work)
+        if not (isinstance(answer, Score) and learner.spec.name == "client-1"):
+            return answer
+        if counted:
+            counted.append(None)
+            return replace(answer, marks=replace(answer.marks, recital=None))
+        if answer.marks.recital and answer.marks.recital.passages.given:
+            counted.append(answer.marks.recital)
+        return answer
+
+    monkeypatch.setattr(Learner, "carry_out", only_once)
+    job = make_job(train(epochs=8), every_seconds=2)
+    status = simulate(Scenario(job, offices(60, 60, 60), 2)).status
+    assert len(counted) > 2 and status.is_doubted and "client-1 (3 of 4" in status.notice

@@ -3,7 +3,6 @@
 import argparse
 import time
 from pathlib import Path
-from urllib.parse import quote
 
 from splitlap.cli.common import add_cluster_argument
 from splitlap.operator.cluster import writing
@@ -33,7 +32,7 @@ def run(arguments: argparse.Namespace) -> int:
             findings = withdraw(cluster, arguments.name)
     finally:  # the models are withdrawn, whatever became of that
         record = in_words(findings, time.time())
-        path = cluster / RECORDS_FOLDER / f"{quote(arguments.name, safe=' ')}.txt"
+        path = cluster / RECORDS_FOLDER / f"{arguments.name}.txt"
         print(record)
         with writing(path):
             write_file(path, f"{record}\n".encode())

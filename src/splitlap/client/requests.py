@@ -134,6 +134,8 @@ async def ask_for_files(
 
 async def leave(options: OfficeOptions, removes_text: bool = False) -> None:
     answer = await _first_answer(options, m.Leave(removes_text), m.Refused)
+    if answer == m.Refused(m.REMOVAL_TOO_EARLY):
+        raise UserError(m.REMOVAL_TOO_EARLY)
     with suppress(OSError):  # the servers will say so when its hours begin
         (options.folder / LEFT_FILE).touch()
     if removes_text and answer != m.Refused(m.REMOVAL_NOTED):

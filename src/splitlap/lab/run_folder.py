@@ -20,6 +20,7 @@ from splitlap.learning.model_files import relocated
 from splitlap.operator.cluster import writing
 from splitlap.operator.runs import Record as Record
 from splitlap.operator.runs import read_run
+from splitlap.operator.status import still_ends_so
 from splitlap.storage.files import make_folder, write_file
 
 UNBEGUN = ".run-has-not-begun"
@@ -49,7 +50,12 @@ class RunFolder:
             summary = msgspec.json.decode((self.path / SUMMARY).read_bytes(), type=Summary)
         except (FileNotFoundError, msgspec.DecodeError):
             return None
-        return summary if summary.ending in ("complete", "limit") else None
+        is_over = summary.ending in ("complete", "limit")
+        return (
+            summary
+            if is_over and still_ends_so(self.path, summary.ending, summary.checkpoint)
+            else None
+        )
 
     def require_same_job(self, job: Job) -> None:
         if self.record is None:

@@ -9,7 +9,6 @@ from tempfile import TemporaryDirectory
 
 from msgspec import UNSET
 from msgspec.structs import replace
-from peft import LoraConfig
 from safetensors import SafetensorError, safe_open
 from safetensors.torch import save_file
 from torch import Tensor
@@ -95,28 +94,20 @@ def export(
             stock.quiet(),
             text_folder(job, folder, trained_on) as text,
         ):
-            scratch, tokenizer = place.scratch, ModelTokenizer(text)
-            weights = client_flat, server_flat
-            if is_adapter:
-                _write_adapter(base, *weights, str(scratch))
-            else:
-                _write_model(base, *weights, tokenizer.stops, scratch)
-            _write_text(tokenizer, scratch, older_split)
-            with _reading_back(base, "The checkpoint is kept, and so is any earlier export"):
-                export_check.check_text(scratch, tokenizer)
-                if is_adapter:
-                    export_check.check_adapter(scratch, base, *weights)
-                else:
-                    export_check.check_config(scratch, base)
-                    export_check.check_model(scratch, base, *weights)
+            weights, cure = (
+                (client_flat, server_flat),
+                "The checkpoint is kept, and so is any earlier export",
+            )
+            _write_checked(
+                base, ModelTokenizer(text), weights, is_adapter, place.scratch, cure, older_split
+            )
             if with_base:
                 _copy_base(folder, place.scratch / BASE_FOLDER)
             card = "MODEL_CARD.md" if place.is_users("README.md") else "README.md"
             write_card(facts, is_adapter, place.scratch / card)
             place.replace(folder)
     except Exception as error:
-        # `tokenizers` reports a full disk as a plain Exception.
-        if not (isinstance(error, OSError | SafetensorError) or "(os error" in str(error)):
+        if not _is_of_disk(error):
             raise
         raise UserError(
             f"cannot write the model to {out}: {error}. Choose a writable folder with room."
@@ -124,29 +115,54 @@ def export(
 
 
 def require_exportable(folder: Path, job: Job) -> None:
-    """Writes all of an export but a whole model's weights, and reads it back."""
+    """Exports the untrained model in each form, but for a whole model's weights."""
     job = replace(job, model=replace(job.model, lora_rank=1))
-    base = Base(folder, job)
-    with TemporaryDirectory(prefix="splitlap-") as made, text_folder(job, folder) as text:
-        scratch, tokenizer = Path(made), ModelTokenizer(text)
-        with stock.quiet(), _reading_back(base, f"Choose another: {OTHERS}"):
-            if job.model.adapter == "lora":
-                weights = initial_weights(folder, job)
-                _write_tensors(base, *weights, stock.lora_config(base), made)
-                export_check.check_adapter(scratch, base, *weights)
-            _write_config(base, tokenizer.stops, scratch)
-            export_check.check_config(scratch, base)
-            _write_text(tokenizer, scratch)
-            export_check.check_text(scratch, tokenizer)
+    base, cure = Base(folder, job), f"Choose another: {OTHERS}"
+    adapter = [initial_weights(folder, job)] if job.model.adapter == "lora" else []
+    with stock.quiet(), text_folder(job, folder) as text:
+        tokenizer = ModelTokenizer(text)
+        for weights in *adapter, None:
+            with TemporaryDirectory(prefix="splitlap-") as made:
+                _write_checked(base, tokenizer, weights, bool(weights), Path(made), cure)
+
+
+def _write_checked(
+    base: Base,
+    tokenizer: ModelTokenizer,
+    weights: tuple[Tensor, Tensor] | None,
+    is_adapter: bool,
+    out: Path,
+    cure: str,
+    older_split: bool = False,
+) -> None:
+    """Writes one form of the model into an empty folder, and reads it back."""
+    with _reading_back(base, cure):
+        if weights and is_adapter:
+            _write_adapter(base, *weights, str(out))
+        elif weights:
+            _write_model(base, *weights, out)
+        if not is_adapter:
+            _write_config(base, tokenizer.stops, out)
+            export_check.check_config(out, base)
+        _write_text(tokenizer, out, older_split)
+        export_check.check_text(out, tokenizer)
+        if weights:
+            check = export_check.check_adapter if is_adapter else export_check.check_model
+            check(out, base, *weights)
+
+
+def _is_of_disk(error: Exception) -> bool:
+    """`tokenizers` reports a full disk as a plain Exception."""
+    return isinstance(error, OSError | SafetensorError) or "(os error" in str(error)
 
 
 @contextmanager
 def _reading_back(base: Base, cure: str) -> Iterator[None]:
     try:
         yield
-    except (OSError, MemoryError):
-        raise
     except Exception as error:  # each family's code fails in its own way
+        if _is_of_disk(error) or isinstance(error, MemoryError):
+            raise
         cause = error if isinstance(error, export_check.Unloadable) else repr(error)
         raise UserError(
             f"{base.job.model.name} ({base.config.model_type}) cannot be exported so that stock "
@@ -187,12 +203,6 @@ def _write_adapter(base: Base, client: Tensor, server: Tensor, out: str) -> None
     config.revision = base.job.model.revision
     if _means_another(base.job.model.name, base.folder):
         config.base_model_name_or_path = str(base.folder.resolve())
-    _write_tensors(base, client, server, config, out)
-
-
-def _write_tensors(
-    base: Base, client: Tensor, server: Tensor, config: LoraConfig, out: str
-) -> None:
     config.save_pretrained(out)
     tensors = stock.named_weights(base, client, server)
     tensors = {stock.PEFT_PREFIX + name: tensor.clone() for name, tensor in tensors.items()}
@@ -240,11 +250,10 @@ def _add_shard(tensors: dict[str, Tensor], out: Path) -> None:
     (out / INDEX).write_text(json.dumps({"metadata": {"total_size": size}, "weight_map": places}))
 
 
-def _write_model(base: Base, client: Tensor, server: Tensor, stops: list[int], out: Path) -> None:
+def _write_model(base: Base, client: Tensor, server: Tensor, out: Path) -> None:
     (save_merged if is_large(base) else _save_whole)(base, client, server, out)
     if unused := _unused(base):  # other programs read them
         _add_shard(unused, out)
-    _write_config(base, stops, out)
 
 
 def _write_config(base: Base, stops: list[int], out: Path) -> None:

@@ -184,6 +184,15 @@ def adapter_digest(folder: Path) -> str:
     return digest.hexdigest()
 
 
+def weights_digest(folder: Path) -> str:
+    """Of an adapter's or a model's weights alone, whatever is changed or left out beside them."""
+    adapter, digests = folder / ADAPTER_FILES[1], []
+    for path in [adapter] if adapter.exists() else weight_files(folder):
+        with path.open("rb", buffering=0) as file:
+            digests.append(_every_byte(file).hex())
+    return " ".join(digests)
+
+
 def require_whole(folder: Path) -> None:
     """transformers would make up missing weights, and put an adapter beside them on top."""
     if any(folder.glob(CATALOGUES)):

@@ -1,5 +1,6 @@
 """The adapter that a job goes on from: what fixes it, and how it fits another cut or rank."""
 
+import logging
 import math
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -10,7 +11,8 @@ from safetensors import SafetensorError, safe_open
 
 from splitlap.errors import UserError
 from splitlap.job import Job
-from splitlap.learning.card import read_provenance
+from splitlap.learning import hub
+from splitlap.learning.card import PROVENANCE_FILE, Provenance, read_provenance
 from splitlap.learning.model_files import (
     ADAPTER_FILES,
     adapter_digest,
@@ -27,6 +29,12 @@ PEFT_PREFIX = "base_model.model."
 MERGE = "Merge it, and give that as model.name"
 WHOLE = "Save the whole adapter again, in the program that trained it"
 TARGETING = ("target_modules", "exclude_modules", "layers_to_transform", "layers_pattern")
+RECITING_START = (
+    "This job starts from a model that recites an office's text, so its own model waits for "
+    "`splitlap approve`."
+)
+
+_log = logging.getLogger(__name__)
 
 
 class _Config(msgspec.Struct):
@@ -85,12 +93,28 @@ def with_start(job: Job) -> Job:
 
 
 def with_lineage(job: Job, base: Path) -> Job:
-    """Notes the offices that taught its start, or its base if that is a merged export."""
-    folders = [base, *([Path(job.model.start_from)] if job.model.start_from else [])]
-    names = {name for x in folders if (facts := read_provenance(x)) for name in facts.teachers}
+    """Notes the offices that taught its start, or its base if that is a merged export.
+
+    What either was found to recite, its heir may too. Only the operator can then release that.
+    """
+    start = read_provenance(Path(job.model.start_from)) if job.model.start_from else None
+    cards = [each for each in (base_card(job, base), start) if each]
+    if any(each.recited for each in cards):
+        _log.warning(RECITING_START)
+        job = replace(job, clients=replace(job.clients, fetch="approved"))
+    names = {name for each in cards for name in each.teachers}
     if names <= inherited(job):
         return job
+    names.update(job.model.start_offices or ())
     return replace(job, model=replace(job.model, start_offices=tuple(sorted(names))))
+
+
+def base_card(job: Job, base: Path) -> Provenance | None:
+    """Only the operator fetches a hub's, since it names offices."""
+    is_from_hub = base.parent.name == "snapshots" and not Path(job.model.name).is_absolute()
+    if is_from_hub and not hub.cached(job.model.name, base.name, [PROVENANCE_FILE], listed=False):
+        hub.download(job.model.name, base.name, [PROVENANCE_FILE])
+    return read_provenance(base)
 
 
 def job_fingerprint(job: Job, base: Path) -> str:

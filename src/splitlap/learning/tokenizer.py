@@ -159,7 +159,10 @@ class ModelTokenizer:
 
     def encodes_like(self, folder: Path) -> bool:
         """Whether stock `AutoTokenizer` builds this very pipeline from that folder."""
-        ours, theirs = (x.backend_tokenizer.to_str() for x in (self.stock, _load(folder)))
+        try:
+            ours, theirs = (x.backend_tokenizer.to_str() for x in (self.stock, _load(folder)))
+        except UserError:  # it builds none
+            return False
         unset = {"truncation": None, "padding": None}
         return bool(json.loads(ours) | unset == json.loads(theirs) | unset)
 

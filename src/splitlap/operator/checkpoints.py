@@ -133,7 +133,7 @@ def export_checkpoint(
     if not despite_removal:
         cure = "Export a model that was trained without it, or add --despite-removal."
         require_none_removed(
-            removed_offices(folder), teachers(saved.job, saved.record), "this model", cure
+            removed_offices(folder), teachers(saved.job, commit, saved.record), "this model", cure
         )
     base = base_folder(saved.job, model)
     if commit.model and not is_model(commit.model, base):
@@ -160,13 +160,13 @@ def export_checkpoint(
         run=folder.resolve() if is_run(folder) else None,
         trained_on=commit.model,
         unlearnt=commit.unlearnt(record),
-        earlier=tuple(sorted(inherited(saved.job))),
+        earlier=tuple(sorted(inherited(saved.job, commit))),
         recited=(recited := commit.recited(record)),
     )
     if recited:
         _log.warning(RECITES, counted(recited, "office"))
     if not is_server_folder(folder):
-        names = teachers(saved.job, record)
+        names = teachers(saved.job, commit, record)
         note_export(cluster_folder(folder), job_number(commit.job), record.number, out, names)
     return record.number
 

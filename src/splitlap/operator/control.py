@@ -13,6 +13,7 @@ from splitlap.job import NEWEST_KEYS, Job, continued, job_number
 from splitlap.job.selection import included, require_matched
 from splitlap.learning.model_files import base_folder, has_digest, is_model, relocated
 from splitlap.learning.start import job_fingerprint, with_start
+from splitlap.operator.ancestry import ledger_if_needed, with_known_teachers
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.delivery import deliver, deliver_wanted, given_folder, keep_start, note_given
 from splitlap.operator.lineage import (
@@ -20,7 +21,6 @@ from splitlap.operator.lineage import (
     note_job,
     noted_jobs,
     require_none_removed,
-    with_noted_teachers,
 )
 from splitlap.operator.opening import commanding, is_run, open_cluster, require_current
 from splitlap.operator.serials import give, last_serial
@@ -35,7 +35,7 @@ from splitlap.protocol.lifecycle.commands import (
     Stop,
     ended,
 )
-from splitlap.protocol.removal import inherited, teachers_by_status
+from splitlap.protocol.removal import inherited, teachers
 from splitlap.server.model_check import check_job, mark_checked
 from splitlap.storage import changes, profiles
 from splitlap.storage import commit as keys
@@ -44,6 +44,7 @@ from splitlap.storage.jobs import (
     JobRegistry,
     KeptJob,
     add_job,
+    all_jobs,
     other_jobs,
 )
 from splitlap.storage.registry import Registry
@@ -81,9 +82,13 @@ def approve(folder: Path, job: int | None = None) -> int:
 
 
 def _require_not_withdrawn(cluster: Cluster) -> None:
-    names = teachers_by_status(read_job(cluster.registry), read_commit(cluster.registry)[0].final)
-    cure = "`splitlap remove` trains it again without that office."
-    require_none_removed(cluster.removed(), names, "this job's model", cure)
+    if removed := cluster.removed():
+        commit = read_commit(cluster.registry)[0]
+        names = teachers(
+            read_job(cluster.registry), commit, ledger_if_needed(cluster.folder, commit)
+        )
+        cure = "`splitlap remove` trains it again without that office."
+        require_none_removed(removed, names, "this job's model", cure)
 
 
 def current_job(folder: Path, job: int | None = None) -> Job:
@@ -122,7 +127,7 @@ def submit(folder: Path, job: Job, base: Path, given: bool = False) -> int:
     with commanding(folder) as cluster:
         require_matched(job, (roster := cluster.roster.read()).clients)
         if read_rollout(cluster.shared).is_upgraded:  # or its nodes would refuse the key
-            job = with_noted_teachers(cluster.folder, job)
+            job = with_known_teachers(cluster.folder, all_jobs(cluster.shared), job, model, base)
         cure = "Start from an earlier one that `splitlap export` wrote, or from the base model."
         require_none_removed(cluster.removed(), inherited(job), "the job's starting model", cure)
         _require_room_for_anchors(job, base, roster)

@@ -53,9 +53,12 @@ class Folders(Sources):
                 self.copies[folder] = copy
         found = {job: store.references() for job, store in stores.items()}
         if copy := self.copies.get(folder):
-            return Source(found, copy.jobs, (), copy.strays, copy.all_kept, not copy.invite)
+            own = (x for x, each in copy.members.items() if copy.invite == each.serial)
+            kept = copy.strays, copy.all_kept
+            return Source(found, copy.jobs, (), *kept, not copy.invite, server=next(own, ""))
         heads = [_head(folder, job) for job in stores]
-        return Source(found, heads=heads, is_damaged=(folder / REGISTRY_FILE).exists())
+        is_damaged = (folder / REGISTRY_FILE).exists()
+        return Source(found, heads=heads, is_damaged=is_damaged, server=folder.name)
 
 
 def read_head(path: Path) -> Commit:

@@ -3,7 +3,6 @@
 The cluster's folder notes jobs and exports, since a registry that is restored forgets some.
 """
 
-import hashlib
 import time
 from collections.abc import Collection
 from contextlib import suppress
@@ -11,14 +10,13 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
-from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import SHORT_DIGEST, UNNAMED, Job, Taught
-from splitlap.learning.model_files import ADAPTER_FILES
+from splitlap.learning.model_files import weights_digest
 from splitlap.protocol.ledger import ADDED_FROM, Account, Record, all_numbers
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.removal import among, inherited
+from splitlap.protocol.removal import among
 
 EXPORTS_FILE, JOBS_FILE = "exports.jsonl", "jobs.jsonl"  # in a cluster's folder
 
@@ -30,7 +28,7 @@ class Export(msgspec.Struct, frozen=True):
     checkpoint: int
     folder: str
     at: float
-    weights: str = ""  # the digest of its adapter's, by which a copy with no card is known
+    weights: str = ""  # their digest, by which a copy with no card is known
     teachers: tuple[str, ...] = ()
 
 
@@ -52,7 +50,9 @@ def noted_jobs(cluster: Path) -> list[Submitted]:
 def note_export(cluster: Path, job: int, checkpoint: int, out: Path, teachers: set[str]) -> None:
     """Whoever may only read the cluster's folder can still export."""
     shown = str(out.resolve()).encode(errors="backslashreplace").decode()
-    export = Export(job, checkpoint, shown, time.time(), _weights(out), tuple(sorted(teachers)))
+    export = Export(
+        job, checkpoint, shown, time.time(), weights_digest(out), tuple(sorted(teachers))
+    )
     _note(cluster / EXPORTS_FILE, export)
 
 
@@ -74,21 +74,10 @@ def _noted(path: Path, kind: type[T]) -> list[T]:
     return notes
 
 
-def with_noted_teachers(cluster: Path, job: Job) -> Job:
-    """Notes who taught its starting adapter, if that has the weights of an export."""
-    weights = job.model.start_from and _weights(Path(job.model.start_from))
-    alike = (each for each in noted_exports(cluster) if weights and each.weights == weights)
-    if not (names := {name for each in alike for name in each.teachers} - inherited(job)):
-        return job
-    names.update(job.model.start_offices or ())
-    return replace(job, model=replace(job.model, start_offices=tuple(sorted(names))))
-
-
-def _weights(folder: Path) -> str:
-    """A merged model has no adapter, and so no digest."""
-    with suppress(FileNotFoundError), (folder / ADAPTER_FILES[1]).open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest()
-    return ""
+def noted_teachers(cluster: Path, model: Path) -> set[str]:
+    """Names who taught an adapter or a whole model, if that has the weights of an export."""
+    weights = weights_digest(model)
+    return {name for x in noted_exports(cluster) if x.weights == weights for name in x.teachers}
 
 
 def require_none_removed(removed: Collection[str], names: set[str], model: str, cure: str) -> None:

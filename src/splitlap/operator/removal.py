@@ -11,16 +11,19 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
-from splitlap.job import SHORT_DIGEST, Job, Model, job_number
+from splitlap.job import SHORT_DIGEST, UNNAMED, Job, Model, job_number
 from splitlap.job.selection import included, includes
-from splitlap.learning.card import read_provenance
-from splitlap.learning.model_files import base_folder, has_digest, resolve_model
+from splitlap.learning.card import Provenance
+from splitlap.learning.model_files import base_folder, has_digest, is_model
+from splitlap.learning.start import base_card
 from splitlap.operator import control, holdings
+from splitlap.operator.ancestry import ledger_if_needed
 from splitlap.operator.delivery import given_folder
 from splitlap.operator.lineage import Export, Submitted, noted_exports, noted_jobs
 from splitlap.operator.opening import commanding, is_run, require_current
 from splitlap.operator.status import read_status
-from splitlap.protocol.removal import among, inherited
+from splitlap.protocol.removal import among, inherited, own_teachers
+from splitlap.server.model_check import check_new_job
 from splitlap.storage.jobs import KeptJob, all_jobs
 from splitlap.storage.rollout import read_rollout
 from splitlap.storage.roster import Removal
@@ -34,6 +37,7 @@ class Withdrawn(NamedTuple):
     kept: KeptJob
     is_inherited: bool  # through the model that it started from
     took_part: bool
+    is_certain: bool  # or nothing names its teachers
     recipients: int  # offices that may have fetched its model
 
     @property
@@ -46,6 +50,7 @@ class Findings(NamedTuple):
     removal: Removal
     jobs: list[Withdrawn]
     lost: list[int]  # jobs that it may have taught, and that a recovery has left out
+    undone: list[int]  # likewise, of which a recovery may have left out the later work
     exports: list[Export]
     current: KeptJob
 
@@ -62,7 +67,7 @@ def withdraw(folder: Path, office: str) -> Findings:
         )
     with commanding(folder) as cluster:
         require_current(cluster)
-        if not read_rollout(cluster.shared).is_upgraded:
+        if not read_rollout(cluster.shared).is_current:
             raise UserError(
                 "servers of an earlier release would still hand the models out. Finish the "
                 "cluster's upgrade first, with `splitlap upgrade`."
@@ -72,76 +77,108 @@ def withdraw(folder: Path, office: str) -> Findings:
         holdings.revoke(cluster, office)
         roster, jobs = cluster.refresh(), all_jobs(cluster.shared)
     offices = [name for name, each in roster.members.items() if each.role == "client" and each.key]
-    found = []
-    for each in sorted(jobs, key=lambda each: job_number(each.commit.job)):
-        is_inherited, took_part = _inherits(each.job, [office]), _took_part(folder, each, office)
-        if is_inherited or took_part:
-            recipients = len(included(each.job, offices) - {office})
-            found.append(Withdrawn(each, is_inherited, took_part, recipients))
-    removal, kept = roster.removed[office], {each.commit.job for each in jobs}
-    lost = (x for x in noted_jobs(folder) if x.id not in kept and _may_hold(x, office, removal))
-    numbers = sorted({job_number(each.id) for each in lost})
-    exports = [each for each in noted_exports(folder) if among([office], each.teachers)]
-    return Findings(office, removal, found, numbers, exports, jobs[-1])
+    jobs_in_order = sorted(jobs, key=lambda each: job_number(each.commit.job))
+    found = [x for each in jobs_in_order if (x := _withdrawn(folder, each, office, offices))]
+    removal, kept = roster.removed[office], {each.commit.job: each.commit for each in jobs}
+    noted = {each.id: each for each in noted_jobs(folder)}
+    lost = {job_number(x) for x in noted.keys() - kept if _may_hold(noted[x], office, removal)}
+    restored = (x for x, commit in kept.items() if commit.restores)
+    undone = {job_number(x) for x in restored if x not in noted or noted[x].at < removal.at}
+    undone -= {each.number for each in found}
+    latest = {each.folder: each for each in noted_exports(folder)}.values()
+    numbers = {each.number for each in found}
+    exports = [each for each in latest if each.job in numbers or among([office], each.teachers)]
+    return Findings(office, removal, found, sorted(lost), sorted(undone), exports, jobs[-1])
+
+
+def _withdrawn(folder: Path, kept: KeptJob, office: str, offices: list[str]) -> Withdrawn | None:
+    commit = kept.commit
+    status = read_status(folder, job_number(commit.job)) if commit.running else None
+    own = own_teachers(commit, status)
+    if UNNAMED in own:
+        own = own_teachers(commit, ledger_if_needed(folder, commit))
+    names = own | (earlier := inherited(kept.job, commit))
+    if not among([office], names):
+        return None
+    # Its list of offices may have been another when they fetched.
+    recipients = offices if commit.orders.settings else included(kept.job, offices)
+    is_inherited, took_part = (bool(among([office], each)) for each in (earlier, own))
+    return Withdrawn(kept, is_inherited, took_part, office in names, len({*recipients} - {office}))
 
 
 def _may_hold(lost: Submitted, office: str, removal: Removal) -> bool:
     if lost.job is None:
         return True
-    return _inherits(lost.job, [office]) or (lost.at < removal.at and includes(lost.job, office))
-
-
-def _inherits(job: Job, removed: Collection[str]) -> bool:
-    return bool(among(removed, inherited(job)))
-
-
-def _took_part(folder: Path, kept: KeptJob, office: str) -> bool:
-    if not kept.commit.checkpoints and not kept.commit.running:
-        return False
-    status = read_status(folder, job_number(kept.commit.job))
-    if status and status.clients:
-        return any(each.name == office and each.micro_batches for each in status.clients)
-    return includes(kept.job, office)  # no server can tell
+    is_heir = bool(among([office], inherited(lost.job)))
+    return is_heir or (lost.at < removal.at and includes(lost.job, office))
 
 
 def retrain(folder: Path, findings: Findings) -> None:
     """Stops the current job, and submits it again from the newest ancestor that is clean."""
     with commanding(folder) as cluster:
         roster, jobs = cluster.roster.read(), all_jobs(cluster.shared)
-    last, span = findings.current, [each.kept.job for each in findings.jobs]
-    clean, given = _clean_start(folder, last, jobs, roster.removed)
-    job = _again(last.job, clean, folder)
-    if all(each.clients.only for each in span):
-        names = sorted({name for each in span for name in included(each, roster.clients)})
-        job = replace(job, clients=replace(job.clients, only=tuple(names) or UNSET))
-    if not roster.clients:
-        raise UserError(f"no office is left to train. Invite some, and {TO_SUBMIT}")
-    base = given or base_folder(job)
+    last = findings.current
+    withdrawn = next(each for each in findings.jobs if each.kept == last)
+    if not (withdrawn.is_certain or withdrawn.is_inherited):
+        raise UserError(
+            "no server can tell whether that office taught the current job. Start the servers, "
+            "and run this again."
+        )
+    clean = _clean_start(folder, last, jobs, roster.removed)
+    job = _for_its_offices(_again(last.job, clean.model, folder), last, roster.clients)
+    base = (given := given_folder(folder, clean.fingerprint)) or base_folder(job)
+    if not is_model(clean.fingerprint, base):
+        raise UserError(
+            f"{base} no longer has the base model of the newest clean ancestor. Put that back, "
+            f"and run this again. Or {TO_SUBMIT}"
+        )
+    # The kept adapter has neither its card nor its tokenizer, so its job's word on those stands.
+    checked = check_new_job(job, base)[0]
+    job = replace(checked, model=replace(job.model, start_offices=checked.model.start_offices))
     if last.commit.final is None:
         control.request_stop(folder)
     control.submit(folder, job, base, bool(given))
 
 
+def _for_its_offices(job: Job, last: KeptJob, offices: Collection[str]) -> Job:
+    """A pilot stays one, but for those whose teaching of its ancestors has to be done again."""
+    names = set(included(job, offices))
+    if job.clients.only:
+        since = {*(last.job.model.start_taught or ())} - {*(job.model.start_taught or ())}
+        again = inherited(last.job, last.commit) - inherited(job) | {x.client for x in since}
+        names |= again.intersection(offices)
+        job = replace(job, clients=replace(job.clients, only=tuple(sorted(names))))
+    if not names:
+        raise UserError(f"no office of that job is left to train. Invite some, and {TO_SUBMIT}")
+    return job
+
+
+class Clean(NamedTuple):
+    model: Model  # its base, and any starting adapter
+    fingerprint: str  # of that base
+
+
 def _clean_start(
     folder: Path, last: KeptJob, jobs: Sequence[KeptJob], removed: Collection[str]
-) -> tuple[Model, Path | None]:
-    """Finds the newest base clean base and start of its lineage, and any folder of `--model`."""
-    given = given_folder(folder, last.commit.model)
+) -> Clean:
+    """Finds the newest clean base and start of its lineage."""
     for each in _with_ancestors(last, jobs):
-        if not _inherits(each.job, removed):
-            return each.job.model, given
-    model = Model(last.job.model.name, revision=last.job.model.revision)
-    while facts := read_provenance(given or resolve_model(model.name, model.revision)):
-        if not among(removed, facts.teachers):
-            break
+        if not among(removed, inherited(each.job, each.commit)):
+            return Clean(each.job.model, each.commit.model)
+    clean = Clean(Model(last.job.model.name, revision=last.job.model.revision), last.commit.model)
+    while (facts := _card(folder, clean)) and among(removed, facts.teachers):
         # The base is a merged export that the office taught, so its own job's start is next.
         made_from = facts.fingerprint, facts.settings.get("model.start_digest")
         for each in jobs:
             if (each.commit.model, each.job.model.start_digest or None) == made_from:
                 return _clean_start(folder, each, jobs, removed)
-        model = Model(facts.base_model, revision=facts.revision)
-        given = given_folder(folder, facts.fingerprint)
-    return replace(model, start_offices=tuple(sorted(facts.teachers)) if facts else UNSET), given
+        clean = Clean(Model(facts.base_model, revision=facts.revision), facts.fingerprint)
+    return clean
+
+
+def _card(folder: Path, base: Clean) -> Provenance | None:
+    job = Job(base.model)
+    return base_card(job, given_folder(folder, base.fingerprint) or base_folder(job))
 
 
 def _with_ancestors(last: KeptJob, jobs: Sequence[KeptJob]) -> list[KeptJob]:
@@ -164,5 +201,7 @@ def _again(job: Job, clean: Model, folder: Path) -> Job:
     if adapter and not has_digest(adapter.name, adapter):
         raise UserError(f"{adapter}, the newest clean ancestor, is damaged or gone. {TO_SUBMIT}")
     model = replace(job.model, start_from=adapter and str(adapter), **start)
-    train = replace(job.train, text="all", replay=UNSET)
-    return replace(job, model=model, train=train, clients=replace(job.clients, only=UNSET))
+    if adapter:  # which a job on a merged export need not fit
+        rank = model.lora_rank and max(model.lora_rank, clean.start_rank or 0)
+        model = replace(model, adapter="lora", lora_rank=rank, lora_targets=clean.lora_targets)
+    return replace(job, model=model, train=replace(job.train, text="all", replay=UNSET))

@@ -7,6 +7,10 @@ from splitlap.operator.removal import Findings, Withdrawn
 from splitlap.text import counted, printable
 
 LOST = "a recovery left it out. The office may have taught it, and others may have fetched it."
+UNDONE = (
+    "its present model is clean. But a recovery may have undone work that the office taught, and "
+    "others may have fetched that."
+)
 NOT_RECALLED = (
     "Exports and fetched models are files that others hold. splitlap cannot delete them, nor what "
     "was made from them elsewhere, nor the part of the model that each office holds from training.",
@@ -26,11 +30,12 @@ def in_words(findings: Findings, now: float) -> str:
         "",
         "The office has no more access, and its name cannot be invited again.",
     ]
-    if not (findings.jobs or findings.lost or findings.exports):
+    if not (findings.jobs or findings.lost or findings.undone or findings.exports):
         return "\n".join([*lines, "It has taught no model of this cluster."])
     lines += ["", "These models are no longer handed out, and no job may start from them:"]
     lines += [f"  {_job(each)}" for each in findings.jobs]
     lines += [f"  Job {number}: {LOST}" for number in findings.lost]
+    lines += [f"  Job {number}: {UNDONE}" for number in findings.undone]
     if findings.exports:
         lines += ["", "These exports were made of them, and are for the operator to delete:"]
         lines += [
@@ -47,7 +52,9 @@ def _job(withdrawn: Withdrawn) -> str:
         "started from a model that it taught": withdrawn.is_inherited,
     }
     how = ", and the job ".join(way for way, is_so in ways.items() if is_so)
-    has_model = withdrawn.kept.commit.final and withdrawn.kept.commit.checkpoints
+    if not withdrawn.is_certain:
+        how = "nothing names all who taught it, so the office may have"
+    has_model = withdrawn.kept.commit.next_checkpoint > 1 or withdrawn.kept.commit.restores
     others = counted(withdrawn.recipients, "other office")
     fetched = f"Up to {others} may have fetched it." if has_model else "It has no finished model."
     return f"Job {withdrawn.number}: {how}. {fetched}"

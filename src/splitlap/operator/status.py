@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job.selection import included
-from splitlap.operator.checkpoints import load_record
+from splitlap.operator.checkpoints import last_commit, load_record
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.opening import is_run, open_cluster, published, require_current
 from splitlap.planning.pace import trip_tokens
@@ -28,6 +28,7 @@ from splitlap.storage.commit import Commit, read_commit, read_job
 from splitlap.storage.declines import read_declines
 from splitlap.storage.files import read_sealed
 from splitlap.storage.ownership import awaited_notice
+from splitlap.storage.registry import RegistryUnavailable
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.connect import dial
 
@@ -38,7 +39,11 @@ def read_status(folder: Path, job: int | None = None) -> Status | None:
     """None while no server leads."""
     if is_run(folder) and job in (None, 1):
         statuses = published(folder, keys.STATUS_FILE, lambda x: read_sealed(x, Status))
-        return max(statuses, key=lambda s: (s.generation, bool(s.ending), s.time), default=None)
+        status = max(statuses, key=lambda s: (s.generation, bool(s.ending), s.time), default=None)
+        if not (status and status.ending) or still_ends_so(
+            folder, status.ending, status.checkpoint
+        ):
+            return status
     with open_cluster(folder, job) as cluster:
         require_current(cluster)
         commit, _ = read_commit(cluster.registry)
@@ -59,6 +64,15 @@ def read_status(folder: Path, job: int | None = None) -> Status | None:
         ):
             return _gathering_status(cluster, commit)
         return asyncio.run(_live_status(cluster, servers, leader)) if leader in servers else None
+
+
+def still_ends_so(run: Path, ending: str, checkpoint: int) -> bool:
+    """A run's files tell of its last ending, which only the commit record can vouch for."""
+    try:
+        final = last_commit(run).final
+    except (UserError, RegistryUnavailable):  # its registry is lost, so nothing has changed since
+        return True
+    return final is not None and (final.ending, final.checkpoint) == (ending, checkpoint)
 
 
 def _with_figures(

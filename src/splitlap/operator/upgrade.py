@@ -5,6 +5,7 @@ from pathlib import Path
 from packaging.version import InvalidVersion, Version
 
 from splitlap.errors import UserError
+from splitlap.operator.ancestry import trace_bases
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.opening import commanding
 from splitlap.operator.serials import next_serial
@@ -38,6 +39,7 @@ def finish(folder: Path) -> str:
             raise UserError(f"not all servers have the release. {progress} Or revoke them.")
         if Version(RELEASE) < Version(to := progress.to):
             raise UserError(f"this machine has release {RELEASE}. Install {to} here first.")
+        trace_bases(cluster)
         write_rollout(cluster.shared, Rollout(to, to, _serial(cluster)))
     left = progress.lacking
     rest = f" Offices without it: {left}. They wait for it if its protocol differs." if left else ""

@@ -12,6 +12,7 @@ from statistics import median_high
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from splitlap.protocol import recital
 from splitlap.protocol.check_book import CheckBook
 from splitlap.protocol.marks import worse_at_taught, worse_at_tests
 from splitlap.protocol.rounds import RoundBook
@@ -67,6 +68,11 @@ class History(CheckBook, frozen=True):
     rounds: RoundBook = RoundBook()
     # Each office's steps when it last scored, if nobody had trained without its anchors since them.
     scored_at: dict[str, int] = field(default_factory=dict)
+    recitals: recital.Findings = field(default_factory=dict)  # which outlive their `marks`
+
+    @property
+    def recital_counts(self) -> recital.Findings:
+        return recital.joined(self.recitals, recital.counts_in(self.marks))
 
     @property
     def first(self) -> Scores:

@@ -101,7 +101,7 @@ def _doubts(
     )
     if mendable := sorted({*history.mendable(model.same_as or number)}.intersection(wanting)):
         doubts["unlearnt"] = mendable
-    if reciting := recited(history.marks, number):
+    if reciting := recited(history.recital_counts, number):
         doubts["recites"] = [f"{name} ({in_figures(own)})" for name, own in reciting.items()]
     return doubts
 

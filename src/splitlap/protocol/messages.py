@@ -27,6 +27,10 @@ Loss = Annotated[float, Meta(ge=0, le=1e15)]
 Answer = Annotated[bytes, Meta(max_length=2**14)]  # see learning/known_answer.py
 TroubleKind = Literal["files", "model", "detector", "disk", "memory", "other"]
 NOT_READY = "this server is not ready to train"  # why it hangs up on a Hello
+REMOVAL_TOO_EARLY = (
+    "the cluster is being upgraded, and an earlier server could still hand the models out. Nothing "
+    "has changed. Ask the operator to finish the upgrade, and run this again."
+)
 REMOVAL_NOTED = "this office has left, and its text is to be removed."  # answers such a Leave
 PROBE_BYTES = 16 * 1024
 BLOCKS_KEPT = 2  # by a client: the committed checkpoint's, and that of one being written

@@ -11,6 +11,8 @@ RECITED_BATCHES = 8  # the most micro-batches of a sample. Each may go through t
 PASSAGES_BY_CHANCE, NAMES_BY_CHANCE = 0.02, 0.1  # the shares that a sound model may give
 FEWEST = 3  # or among hundreds of offices, one with a single note would be unlucky in most jobs
 
+Findings = dict[int, dict[str, Recital]]  # by checkpoint and office
+
 
 def recites(own: Recital) -> bool:
     return _exceeds(own.passages, PASSAGES_BY_CHANCE) or _exceeds(own.names, NAMES_BY_CHANCE)
@@ -30,16 +32,47 @@ def in_figures(own: Recital) -> str:
     return ", ".join(f"{each.given:,} of {each.tried:,} {kind}" for kind, each in kinds)
 
 
-def recited(book: MarkBook, checkpoint: int) -> dict[str, Recital]:
-    """Finds the offices that have shown recital up to that checkpoint, with their last counts.
+def counts_in(book: MarkBook) -> Findings:
+    return {n: {x: own.recital for x, own in row.items() if own.recital} for n, row in book.items()}
 
-    Counts that are only no longer clear lift nothing: they must be back at what chance gives.
-    """
+
+def joined(*books: Findings) -> Findings:
+    """Of two counts of one checkpoint by one office, the later book's stands."""
+    every: Findings = {}
+    for number, row in (item for book in books for item in book.items()):
+        every[number] = every.get(number, {}) | row
+    return every
+
+
+def lasting(counts: Findings) -> Findings:
+    """Keeps the counts that find recital or lift a finding. They outlive their checkpoints."""
+    kept: Findings = {}
+    found = set[str]()
+    for number in sorted(counts):
+        for office, own in sorted(counts[number].items()):
+            if _stands(own, office in found) != (office in found):
+                found ^= {office}
+                kept.setdefault(number, {})[office] = own
+    return kept
+
+
+def gone_back(counts: Findings, checkpoint: int) -> Findings:
+    """A later checkpoint's clean count says nothing of this one. Its finding may still hold."""
+    later = {n: row for n, row in counts.items() if n > checkpoint}
+    findings = {n: {x: own for x, own in row.items() if recites(own)} for n, row in later.items()}
+    return lasting(counts | findings)
+
+
+def recited(counts: Findings, checkpoint: int) -> dict[str, Recital]:
+    """Finds the offices that have shown recital up to that checkpoint, with their last counts."""
     found = dict[str, Recital]()
-    for number in sorted(each for each in book if each <= checkpoint):
-        for office, marks in book[number].items():
-            if marks.recital and _is_as_by_chance(marks.recital):
-                found.pop(office, None)
-            elif marks.recital and (office in found or recites(marks.recital)):
-                found[office] = marks.recital
+    for number in sorted(each for each in counts if each <= checkpoint):
+        for office, own in counts[number].items():
+            if _stands(own, found.pop(office, None) is not None):
+                found[office] = own
     return dict(sorted(found.items()))
+
+
+def _stands(own: Recital, was_found: bool) -> bool:
+    """Counts that are only no longer clear lift nothing: they must be back at what chance gives."""
+    return not _is_as_by_chance(own) and (was_found or recites(own))

@@ -1,7 +1,8 @@
 """Whose text a model may hold, and so which models an office's removal withdraws.
 
 A removal goes by the office's name, and lasts. That name is never invited again, so any model whose
-lineage has it is withdrawn, whenever it was trained. See journal/removal.md.
+lineage has it is withdrawn, whenever it was trained. Every way out of a cluster asks `teachers`,
+and where nothing tells, anybody may have taught. See journal/removal.md.
 """
 
 from collections.abc import Collection
@@ -10,29 +11,49 @@ from msgspec import UNSET
 
 from splitlap.job import UNNAMED, Job
 from splitlap.protocol.ledger import Record
+from splitlap.protocol.lifecycle.state import Commit
 from splitlap.protocol.status import Status
 
 WITHDRAWN = "this model is withdrawn, since an office that taught it has had its text removed."
 
 
-def inherited(job: Job) -> set[str]:
+def teachers(job: Job, commit: Commit, witness: Record | Status | None = None) -> set[str]:
+    """Names all who may have taught any model of the job, or an ancestor."""
+    return inherited(job, commit) | own_teachers(commit, witness)
+
+
+def inherited(job: Job, commit: Commit | None = None) -> set[str]:
     """Names the offices that taught the model which the job starts from, or its ancestors."""
     model = job.model
     names = {*(model.start_offices or ()), *(each.client for each in model.start_taught or ())}
+    names.update(commit.orders.base_offices if commit else ())
     is_silent = model.start_is_export is True and model.start_taught is UNSET
     return names | {UNNAMED} if is_silent else names
 
 
-def teachers(job: Job, record: Record) -> set[str]:
-    """Names all who may have taught that checkpoint. A step that is only half saved counts."""
-    own = (x for x, account in record.accounts.items() if account.per_epoch or account.size(1))
-    return inherited(job).union(own)
+def own_teachers(commit: Commit, witness: Record | Status | None = None) -> set[str]:
+    """Names those of the job itself.
+
+    A `witness` adds those whose work is unsaved, or whom a record from before 0.6.0 leaves out.
+    """
+    if (seen := _seen_by(witness)) is None:
+        seen = _seen_by(commit.final)
+    if commit.teachers is None and commit.checkpoints and seen is None:
+        return {UNNAMED}
+    return {*(commit.teachers or ()), *(seen or ())}
 
 
-def teachers_by_status(job: Job, status: Status | None) -> set[str]:
-    """The same for all of a job's checkpoints, as far as its figures tell."""
-    offices = status.clients if status else ()
-    return inherited(job).union(each.name for each in offices if each.micro_batches)
+def _seen_by(witness: Record | Status | None) -> set[str] | None:
+    if isinstance(witness, Record):
+        return in_ledger(witness)
+    if witness and witness.clients:
+        return {each.name for each in witness.clients if each.micro_batches}
+    return None
+
+
+def in_ledger(record: Record) -> set[str]:
+    """A step that is only half saved counts, so every office with text does."""
+    return {x for x, account in record.accounts.items() if account.per_epoch or account.size(1)}
 
 
 def among(removed: Collection[str], names: Collection[str]) -> list[str]:

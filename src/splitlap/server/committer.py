@@ -25,6 +25,7 @@ from splitlap.protocol.lifecycle import endings
 from splitlap.protocol.lifecycle.commands import Arrive, Close, End, Open, Save, Score
 from splitlap.protocol.lifecycle.retention import may_give_up, may_take_back, pinned_by_salvage
 from splitlap.protocol.messages import Message
+from splitlap.protocol.removal import in_ledger
 from splitlap.protocol.status import Ending, Status
 from splitlap.server.copies import Copies, Files, without_tensors
 from splitlap.server.engine import Engine
@@ -134,6 +135,8 @@ def _save(kept: Kept, job: Job, record: Record, history: History, pinned: Iterab
         frozenset(record.history.to_keep | history.to_keep),
         has_work=bool(record.merged),
         model=record.handover(history),
+        teachers=frozenset(in_ledger(record)),
+        recitals=history.recital_counts,
     )
 
 

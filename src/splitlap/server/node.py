@@ -353,7 +353,7 @@ class Node:
         settings = m.Settings(told, model, servers, commit.resumed_at, resolved, commit.job, ending)
         settings = replace(settings, is_included=includes(job, channel.peer.name))
         if removed := self.watch.roster.removed:
-            names = removal.teachers_by_status(job, commit.final)
+            names = removal.teachers(job, commit)
             settings = replace(settings, is_withdrawn=bool(removal.among(removed, names)))
         if not self._is_in_touch:
             settings = replace(settings, servers=[], is_current=self.tier.member is not None)
@@ -426,6 +426,8 @@ class Node:
                     self._sightings.note(name, too_long=too_long, job=commit.job)
                 # With no process, a late word of its departure from another server is passed over.
                 self._sightings.note(name, event="failed", reason=TROUBLES[kind], process="")
+            case m.Leave(True) if not self.watch.server.current.is_set():
+                channel.send(m.Refused(m.REMOVAL_TOO_EARLY))
             case m.Leave(removes_text):
                 roster = self.watch.server.roster
                 if removes_text:  # first, since an office that has left cannot ask again
@@ -592,10 +594,10 @@ class Node:
             channel.send(m.Refused(refusal))
         elif reference and (files := await self.upkeep.copies_of(reference).lend(reference)):
             record = read_record(files[RECORD_FILE])
-            if removal.among(removed, removal.teachers(job, record)):
+            if removal.among(removed, removal.teachers(job, commit, record)):
                 channel.send(m.Refused(removal.WITHDRAWN))
                 return
-            earlier, own = removal.inherited(job), {channel.peer.name, *record.steps}
+            earlier, own = removal.inherited(job, commit), {channel.peer.name, *record.steps}
             names = _names_for(
                 channel.peer.name, dict.fromkeys(earlier - {UNNAMED}, -1) | record.steps
             )

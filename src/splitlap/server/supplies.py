@@ -18,7 +18,6 @@ from pathlib import Path
 from typing import NoReturn, ParamSpec, TypeVar
 
 from splitlap.errors import RunError, UserError
-from splitlap.job import Job
 from splitlap.job.selection import includes
 from splitlap.learning.base import Base
 from splitlap.learning.catalogue import Catalogue, list_extracts
@@ -35,7 +34,7 @@ from splitlap.learning.model_files import (
 from splitlap.learning.precision import int8_spares_office
 from splitlap.learning.start import job_fingerprint
 from splitlap.learning.threads import executor
-from splitlap.protocol.removal import among
+from splitlap.protocol.removal import among, inherited
 from splitlap.records.names import find_detector
 from splitlap.server import peers
 from splitlap.server.watch import Watch
@@ -166,14 +165,14 @@ class Supplies:
 
         A base model may be a merged export of a job that this office was not in, or is withdrawn.
         """
-        jobs = [each.job for each in self._watch.other_jobs if each.commit.model == key]
-        jobs += [self._watch.job] if key == self.model else []
-        is_own = any(includes(job, peer.name) and not self._is_withdrawn(job) for job in jobs)
+        watch = self._watch
+        jobs = [(x.job, x.commit) for x in watch.other_jobs if x.commit.model == key]
+        jobs += [(watch.job, watch.commit)] if key == self.model else []
+        is_own = any(
+            includes(job, peer.name) and not among(watch.roster.removed, inherited(job, commit))
+            for job, commit in jobs
+        )
         return peer.role != "client" or key == t.DETECTOR or is_own
-
-    def _is_withdrawn(self, job: Job) -> bool:
-        teachers = job.model.start_offices
-        return bool(teachers and among(self._watch.roster.removed, teachers))
 
     async def _catalogue(self, layers: int) -> Catalogue:
         if layers not in self._catalogues:  # one that is ready does not wait for another

@@ -13,7 +13,7 @@ from splitlap.operator.holdings import shortage
 from splitlap.operator.monitoring.readiness import in_words, with_readiness
 from splitlap.operator.monitoring.words import NO_STATUS, OUT_OF_THE_JOB, date, is_running
 from splitlap.operator.opening import is_run, open_cluster
-from splitlap.protocol.removal import among, teachers_by_status
+from splitlap.protocol.removal import among, teachers
 from splitlap.protocol.rollout import PRESENT_SECONDS
 from splitlap.protocol.status import (
     LAST_ENDINGS,
@@ -72,14 +72,14 @@ def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status |
             status = replace(status, notice=f"{status.notice} {notice}".strip())
         if upgrade := upgrade_notice(cluster.shared, roster):
             status = replace(status, notice=f"{status.notice} {upgrade}".strip())
-        if removed := among(roster.removed, teachers_by_status(settings, status)):
+        commit = read_commit(cluster.registry)[0]
+        if removed := among(roster.removed, teachers(settings, commit, status)):
             notice = WITHDRAWN.format(", ".join(removed))
             status = replace(status, notice=f"{notice} {status.notice}".strip())
         if not cluster.registry.current:
             return _with_declines(status, declines)
         others = roster.clients - included(settings, roster.clients)
         status = joined(status, roster.members, seen, alive, time.time(), others)
-        commit = read_commit(cluster.registry)[0]
         for each in status.servers if commit.restores else ():  # which may have lost its sighting
             if each.state == "invited" and roster.members[each.name].invited_at < commit.resumed_at:
                 each.state, each.why = "dead", "It has not been seen since the recovery."

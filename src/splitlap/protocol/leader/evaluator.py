@@ -11,7 +11,7 @@ from math import inf, log
 from msgspec.structs import replace
 
 from splitlap.job import UNNAMED
-from splitlap.protocol import marks
+from splitlap.protocol import marks, recital
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.answers import Standing
 from splitlap.protocol.effects import Core
@@ -134,6 +134,7 @@ class Evaluator:
     def _prune_marks(self) -> None:
         history = self.history
         shown = 0, history.best_checkpoint, history.latest_checkpoint, history.gathered.checkpoint
+        history = replace(history, recitals=recital.lasting(history.recital_counts))
         self.history = replace(history, marks=marks.only(history.marks, shown))
         self._scorecards.clear()
 

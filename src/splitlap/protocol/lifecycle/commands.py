@@ -19,6 +19,7 @@ from splitlap.protocol.failover_messages import Offer
 from splitlap.protocol.handover import Handover
 from splitlap.protocol.lifecycle.orders import Orders, merged
 from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict, is_held
+from splitlap.protocol.recital import Findings
 from splitlap.protocol.status import Status
 
 MARKS_KEPT = 16
@@ -66,6 +67,12 @@ class Approve(Order, frozen=True):
     """Releases the model that the job has ended with, and no later one."""
 
 
+class Trace(Order, frozen=True):
+    """Names offices that taught the job's base model, which an earlier release did not note."""
+
+    offices: tuple[str, ...]
+
+
 class MoveOn(Order, frozen=True):
     """Makes a new or an earlier job the current one."""
 
@@ -99,6 +106,8 @@ class Save(Struct, frozen=True):
     has_work: bool
     model: Handover | None = None  # by default this one
     is_salvage: bool = False
+    teachers: frozenset[str] = frozenset()  # by its ledger
+    recitals: Findings = {}
 
 
 class Score(Struct, frozen=True):
@@ -187,6 +196,8 @@ def _ordered(state: State, order: Order) -> Commit:
             if (model := commit.preferred) is None:
                 raise UserError("no checkpoint beat the base model. See `splitlap status`.")
             orders = replace(orders, approval=(serial, model.digest))
+        case Trace(offices):
+            orders = merged([orders, Orders(base_offices=offices)])
         case MoveOn(to, at):
             turn, recovered_at = ended(state).turn + 1, commit.recovered_at
             commit = replace(to.resumed(at), turn=turn, recovered_at=recovered_at, resumed_at=at)
@@ -249,11 +260,12 @@ def _step(state: State, step: Step) -> Commit:
         case Score(history, number):
             verdict = _verdict(commit, history, number, step.model or Handover(number))
             verdict = replace(verdict, absent_seconds=step.absent_seconds)
+            commit = commit.finding(history.recital_counts)
             return replace(commit, verdict=verdict, gathered_seconds=step.gathered_seconds)
         case Arrive(reference):
             return commit.awaiting({*commit.awaited} - {reference})
         case Close(history, start, preferred, score_in_seconds, lost, end):
-            commit = commit.without(lost).with_found(step.found)
+            commit = commit.without(lost).with_found(step.found).finding(history.recital_counts)
             model = Handover(preferred, step.is_doubted, is_unscored=step.is_unscored)
             model = model._replace(is_unlearnt=bool(history.mendable(preferred)))
             verdict = _verdict(commit, history, start, model)
@@ -290,7 +302,8 @@ def _saved(commit: Commit, save: Save) -> Commit:
     verdict = Verdict(reference, save.best, number, model.number, spared=spared)
     pinned = {*save.pinned, model.number}
     return replace(
-        commit,
+        commit.finding(save.recitals),
+        teachers=tuple(sorted(save.teachers.union(commit.teachers or ()))),
         checkpoints=(*(each for each in older if each.number in pinned), *newer),
         verdict=_with_doubt(verdict, model, commit.verdict),
         next_checkpoint=number + 1,

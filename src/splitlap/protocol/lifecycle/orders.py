@@ -21,6 +21,7 @@ class Orders(Struct, frozen=True, omit_defaults=True):
     approval: tuple[int, str] = (0, "")  # with the checkpoint's digest
     dismissals: dict[str, int] = {}  # by office
     recall: int = 0  # of all that were dismissed
+    base_offices: tuple[str, ...] = ()  # who taught the base model, if the job does not say so
 
     @property
     def serial(self) -> int:
@@ -71,4 +72,5 @@ def merged(copies: Iterable[Orders]) -> Orders:
         approval=max(each.approval for each in every),
         dismissals={office: serial for office, serial in dismissals if serial > recall},
         recall=recall,
+        base_offices=tuple(sorted({name for each in every for name in each.base_offices})),
     )

@@ -4,8 +4,9 @@ It takes the latest orders and the furthest progress, each by itself. A move to 
 plans just what a recovery of the former one would, if that answers.
 
 Only a checkpoint's number, given by the operator, gives anything up: what came after it, and in
-every job what is known neither to the folders nor to a running server. Without one, a server that
-was down and knows of later work still refuses to follow the registry.
+every job what is known neither to the folders nor to a running server. Without one, it needs the
+word of a holder of every possible save, and a server that was down and knows of later work still
+refuses to follow the registry.
 """
 
 import itertools
@@ -22,7 +23,9 @@ from splitlap.protocol.lifecycle.progress import Census, Progress, final_after
 from splitlap.protocol.lifecycle.sources import Sources
 from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, furthest, is_held
 from splitlap.protocol.lifecycle.witness import Ahead, Seen, still_ahead
+from splitlap.protocol.replication import COPIES
 from splitlap.protocol.rollout import Rollout
+from splitlap.text import first_few
 
 
 class Evidence(Struct, frozen=True, kw_only=True):
@@ -82,6 +85,7 @@ def plan_recovery(evidence: Evidence) -> Plan:
     progress = Progress(sources, evidence.census, based, others, reached)
     if number is None:
         _require_all_work(progress, known, further, rivals)
+        _require_a_holder(evidence, progress)
     else:
         progress.go_back(number, max(evidence.serial, known.orders.serial + 1))
     progress.keep_verdict([each.current for each in registries])
@@ -134,6 +138,22 @@ def _require_all_work(
             "a server has seen the job end or stop, and these folders have not. Add a new "
             "copy of a server's folder, or go on without that with --checkpoint N. Here: "
             f"{progress.here}."
+        )
+
+
+def _require_a_holder(evidence: Evidence, progress: Progress) -> None:
+    """Refuses while a later save could lie wholly with servers that have not been heard.
+
+    The others would save past it. In a tier no larger than a save's copies, they could not.
+    """
+    unheard = {*evidence.servers}.difference(
+        evidence.census, evidence.reports, evidence.sources.servers
+    )
+    if len(unheard) >= COPIES and len(evidence.servers) > COPIES:
+        raise UserError(
+            f"{first_few(sorted(unheard))} do not answer, and may hold later work than these "
+            f"folders. Start all but {COPIES - 1} of them, or add new copies of their folders. If "
+            f"they are lost, go on without them with --checkpoint N. Here: {progress.here}."
         )
 
 

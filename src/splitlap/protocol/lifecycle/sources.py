@@ -41,12 +41,14 @@ class Source(Struct, frozen=True):
     all_kept: dict[str, tuple[int, ...]] = {}  # by job, since a backup's commits list only some
     is_backup: bool = False
     is_damaged: bool = False  # its copy of the registry
+    server: str = ""  # whose folder it is, if it says
 
 
 class Sources(ABC):
     def __init__(self, sources: Sequence[Source]) -> None:
         self.records = [source.jobs for source in sources if source.jobs]
         self.has_damaged_record = any(source.is_damaged for source in sources)
+        self.servers = {source.server for source in sources}
         self._sources = sources
         self._commits: list[Commit] = []
         self._found: list[tuple[Commit, set[Reference]]] = []  # each folder's, of each job

@@ -7,11 +7,11 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from splitlap.job import FIRST_JOB, Job, JobId
+from splitlap.protocol import recital
 from splitlap.protocol.answers import Standing
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.orders import Orders, merged
-from splitlap.protocol.recital import recited
 from splitlap.protocol.status import Status
 
 Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
@@ -134,6 +134,9 @@ class Commit(Struct, frozen=True, kw_only=True):
     restores: tuple[Restore, ...] = ()  # for the audit
     # A recovery had good copies, and no server has been seen with them. They are never given up.
     awaited: tuple[Reference, ...] = ()
+    # These outlast every checkpoint and verdict. `removal.py` reads the first, which only grows.
+    teachers: tuple[str, ...] | None = None  # None until a release that keeps them has saved
+    recitals: recital.Findings = {}
 
     @property
     def newest(self) -> Reference | None:
@@ -156,7 +159,13 @@ class Commit(Struct, frozen=True, kw_only=True):
     @property
     def is_doubted(self) -> bool:
         """Whether the job's model is in doubt, and has no approval."""
-        return bool(self._verdict and self._verdict.is_doubted) and not self.is_approved
+        recites = self.preferred and recital.recited(self.recitals, self.preferred.number)
+        has_doubt = recites or (self._verdict and self._verdict.is_doubted)
+        return bool(has_doubt) and not self.is_approved
+
+    def finding(self, counts: recital.Findings) -> "Commit":
+        """Takes up the offices' counts of recital."""
+        return replace(self, recitals=recital.lasting(recital.joined(self.recitals, counts)))
 
     def awaits_approval(self, job: Job) -> bool:
         return self.is_doubted or (is_held(job) and not self.is_approved)
@@ -198,6 +207,8 @@ class Commit(Struct, frozen=True, kw_only=True):
         verdict = self._verdict
         if verdict and verdict.history and verdict.start == record.number:
             record = replace(record, history=verdict.history)
+        findings = recital.joined(record.history.recitals, self.recitals)
+        record = replace(record, history=replace(record.history, recitals=findings))
         if verdict and verdict.absent_seconds is not None and verdict.start == record.number:
             return replace(record, absent_seconds=verdict.absent_seconds)
         return replace(record, absent_seconds={}) if self.renews_grace else record
@@ -213,7 +224,8 @@ class Commit(Struct, frozen=True, kw_only=True):
 
     def recited(self, record: Record) -> int:
         """Counts the offices whose prose that checkpoint was found to recite."""
-        return len(recited(self._history(record).marks, record.number))
+        counts = recital.joined(self.recitals, self._history(record).recital_counts)
+        return len(recital.recited(counts, record.number))
 
     def _history(self, record: Record) -> History:
         return (self._verdict and self._verdict.history) or record.history
@@ -286,7 +298,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     def adopting(self, kept: Kept, timeline: Timeline) -> "Commit":
         """Takes up a later checkpoint, with the history that it was written in."""
         base = Commit(checkpoints=timeline.checkpoints, lineage=timeline.lineage)
-        adopted = replace(self, checkpoints=(*timeline.checkpoints, kept))
+        adopted = replace(self, checkpoints=(*timeline.checkpoints, kept), teachers=None)
         return adopted.after(replace(base, next_checkpoint=kept.number))
 
     def gone_back(self, kept: Sequence[Kept], at: float) -> "Commit":
@@ -306,6 +318,7 @@ class Commit(Struct, frozen=True, kw_only=True):
             lineage=lineage,
             recovered_at=at,
             gone_back_to=(*self.gone_back_to, number),
+            recitals=recital.gone_back(self.recitals, number),
         )
 
     def judged_by(self, records: Iterable["Commit"], goes_on: bool = False) -> "Commit":
@@ -396,8 +409,14 @@ def copy_name(reference: Reference) -> str:
 
 
 def furthest(*commits: Commit) -> Commit:
-    """Takes the most recent of one job's commits, with the orders of them all."""
+    """Takes the most recent of one job's commits, with the orders of them all.
+
+    Scores come with no new position, so it also takes the findings of the same checkpoints.
+    """
     latest = max(commits, key=lambda each: each.recency)
+    latest = latest.finding(
+        recital.joined(*(x.recitals for x in commits if x.newest == latest.newest))
+    )
     return replace(latest, orders=merged(each.orders for each in commits))
 
 

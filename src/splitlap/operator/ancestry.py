@@ -1,0 +1,80 @@
+"""Finds out who taught a model where a job's own record does not say."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from splitlap.errors import RunError, UserError
+from splitlap.job import UNNAMED, Job, job_number
+from splitlap.learning.model_files import is_model, resolve_model
+from splitlap.learning.start import base_card
+from splitlap.operator.checkpoints import load_record
+from splitlap.operator.cluster import Cluster
+from splitlap.operator.delivery import given_folder
+from splitlap.operator.lineage import noted_teachers
+from splitlap.operator.serials import give
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.lifecycle.commands import Trace
+from splitlap.protocol.removal import inherited, own_teachers
+from splitlap.storage.commit import Commit
+from splitlap.storage.jobs import JobRegistry, KeptJob, all_jobs
+
+
+def ledger_if_needed(folder: Path, commit: Commit) -> Record | None:
+    """Reads the newest ledger of a job whose record names no teachers, if a server has it."""
+    if commit.newest and UNNAMED in own_teachers(commit):
+        with suppress(UserError):
+            return load_record(folder, commit.newest.number, job_number(commit.job))
+    return None
+
+
+def with_known_teachers(
+    cluster: Path, jobs: Sequence[KeptJob], job: Job, fingerprint: str, base: Path
+) -> Job:
+    """Adds to a new job's lineage whoever the cluster knows to have taught its base or start."""
+    names = _teachers_of_base(cluster, jobs, job, fingerprint, base)
+    if job.model.start_from:
+        names |= noted_teachers(cluster, Path(job.model.start_from))
+    if not (names := names - inherited(job)):
+        return job
+    names.update(job.model.start_offices or ())
+    return replace(job, model=replace(job.model, start_offices=tuple(sorted(names))))
+
+
+def _teachers_of_base(
+    cluster: Path, jobs: Sequence[KeptJob], job: Job, fingerprint: str, base: Path
+) -> set[str]:
+    """A card of an earlier release leaves out who taught its own base."""
+    facts, names = base_card(job, base), noted_teachers(cluster, base)
+    bases = {fingerprint, facts.fingerprint} if facts else {fingerprint}
+    names.update(facts.teachers if facts else ())
+    return names.union(*(x.commit.orders.base_offices for x in jobs if x.commit.model in bases))
+
+
+def trace_bases(cluster: Cluster) -> None:
+    """Stores who taught each job's base model, where an earlier release has left that out."""
+    jobs = sorted(all_jobs(cluster.shared), key=lambda each: job_number(each.commit.job))
+    traced: dict[str, set[str]] = {}
+    for at, kept in enumerate(jobs):
+        # The first job's base cannot be a model of this cluster.
+        if (model := kept.commit.model) in ("", jobs[0].commit.model):
+            continue
+        if model not in traced:
+            traced[model] = _traced(cluster.folder, jobs, kept)
+        if not traced[model] <= inherited(kept.job, kept.commit):
+            registry, order = JobRegistry(cluster.shared, kept.commit.job), sorted(traced[model])
+            commit = give(cluster.folder, registry, cluster.roster, Trace(tuple(order)))
+            jobs[at] = replace(kept, commit=commit)
+
+
+def _traced(cluster: Path, jobs: Sequence[KeptJob], kept: KeptJob) -> set[str]:
+    model, fingerprint = kept.job.model, kept.commit.model
+    with suppress(UserError, RunError):
+        base = given_folder(cluster, fingerprint) or resolve_model(
+            model.name, model.revision, patient=False
+        )
+        if is_model(fingerprint, base):
+            return _teachers_of_base(cluster, jobs, kept.job, fingerprint, base)
+    return set(model.start_offices or {UNNAMED})
