@@ -177,7 +177,7 @@ class Committer:
             watch.own_commit.gathered_seconds,
             watch.own_commit.was_over,
             begin.upgraded,
-            holds_sum(begin.job, start),
+            holds_sum(start),
             member.salvage,
             bool(begin.salvage and begin.salvage.is_planned),
             current=begin.current,
@@ -271,7 +271,7 @@ class Committer:
             self.member.unsaved.is_doubted = True
             raise GenerationOver("the servers' copies of the weights differ")
         saved = self._engine.at_barrier(self.member, effect.record)
-        timeline, is_holding = self.watch.own_commit.timeline, holds_sum(self.job, saved)
+        timeline, is_holding = self.watch.own_commit.timeline, holds_sum(saved)
         reference, files = await asyncio.to_thread(saved.sealed, timeline, self.copies.room)
         files = self.copies.share(reference, files)
         sealed = Sealed(reference, without_tensors(files), self.member.rounding_at_barrier)
@@ -320,21 +320,13 @@ class Committer:
             close = replace(close, is_doubted=effect.is_doubted, is_unscored=effect.is_unscored)
             if effect.ending != "regroup":
                 await prune_everywhere(self.watch, self.copies)
-                close = replace(close, end=End(await self._final(effect.ending), self.job, offices))
+                close = replace(close, end=End(self._final(effect.ending), self.job, offices))
         await self.watch.apply(replace(close, absent_seconds=self._absences()))
         self.finished.set()
 
-    async def _final(self, ending: Ending) -> Status:
-        record = self.leader.measures.record
-        final = endings.final_status(self._figures(), ending, record.tokens_saved)
-        shared = await self.member.shared_block()
-        if shared.unopened:
-            final = endings.with_unopened_sum(final, shared.unopened)
-        is_unknown = ending == "diverged" or record.older_split  # whose merges counted no steps
-        if is_unknown or not shared.has_only_waited:
-            return final
-        is_frozen = self.job.train.server_learning_rate == 0 and not self.member.replica.has_stepped
-        return endings.with_offices_untrained(final, is_frozen)
+    def _final(self, ending: Ending) -> Status:
+        tokens = self.leader.measures.record.tokens_saved
+        return endings.final_status(self._figures(), ending, tokens)
 
 
 def _losses(commit: Commit) -> str:
