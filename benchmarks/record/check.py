@@ -4,7 +4,7 @@ from benchmarks.record.history import check_history
 from benchmarks.record.lines import check_lines
 from benchmarks.record.offices import check_offices
 from benchmarks.record.record import Findings, Record, saved_in
-from benchmarks.record.sums import check_sums
+from benchmarks.record.sums import check_owed_steps, check_sums
 from benchmarks.record.texts import CANARY
 from benchmarks.record.weights import check_weights
 
@@ -83,6 +83,7 @@ def check(record: Record, is_quick: bool = False) -> Findings:
     if not is_quick:
         check_disks(record, findings)
         check_sums(record, findings)
+        check_owed_steps(record, findings)
         if record.starts[min(record.starts)]["job"]["wire"]["codec"] == "fp32":
             check_weights(record, history, findings)
     return findings

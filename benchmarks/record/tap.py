@@ -2,10 +2,12 @@
 
 This is the only file that knows the product's insides. At an office it notes each decrypted
 message, the tokens behind each tensor 1, and each change of the weights. At a server it notes each
-generation's start, each close, each anchor, and what the optimizers were given and returned.
-It changes nothing, but for one threshold with `large`, and the faults of `laggard` and `joins`.
+generation's start, each close, each anchor, and what the optimizers were given, returned and
+still owe. It changes nothing, but for one threshold with `large`, and the faults of `laggard` and
+`joins`.
 """
 
+import copy
 import hashlib
 import itertools
 import json
@@ -30,6 +32,7 @@ PID = time.time_ns() if sys.platform == "win32" else os.getpid()  # Wine reuses 
 UNNOTED = {"Load", "Probe", "Echo", "Want", "Arrive"}
 TEXT = "inputs", "labels", "opens"
 SLOWDOWN = 20
+PROBED_EVERY, ECHO_STEPS = 8, 10  # a copy of the optimizer takes that many steps on no gradient
 CANARY = "Quaglietti"
 CANARY_IDS = [ord(letter) - 30 for letter in CANARY]  # as in texts.py, which is slow to import
 CANARIES = [CANARY.encode(), *(struct.pack(f"<{len(CANARY)}{x}", *CANARY_IDS) for x in "BHiq")]
@@ -172,6 +175,7 @@ def tap_server() -> None:
         original(member, order, start, *more, **keys)
         record, train = start.record, order.job.train
         member.closed = {"version": record.version, "merges": record.merges}
+        member.first_version = record.version
         member.steps = {
             "server": itertools.count(record.version),
             "client": itertools.count(record.merges + 1),
@@ -203,7 +207,8 @@ def tap_server() -> None:
 
         @around(Member, method)
         def step(original, member, *given, side=side):
-            thread.step = f"{side}-{member.generation}-{next(member.steps[side])}"
+            thread.step = f"{side}-{member.generation}-{(number := next(member.steps[side]))}"
+            thread.is_probed = number == member.first_version or number % PROBED_EVERY == 0
             return original(member, *given)
 
     @around(engine, "fit_to_save")
@@ -217,6 +222,10 @@ def tap_server() -> None:
     @around(BlockOptimizer, "change")
     def change(original, optimizer, gradient, *more, **keys):
         given = named(optimizer.layout, gradient)
+        if getattr(thread, "step", "").startswith("server") and thread.is_probed:
+            spare, nothing = copy.deepcopy(optimizer), torch.zeros_like(gradient)
+            echoes = [original(spare, nothing, more[0], 0.0) for _ in range(ECHO_STEPS + 1)]
+            put("Owed", step=thread.step, lengths=[float(each.norm()) for each in echoes])
         moved = original(optimizer, gradient, *more, **keys)
         if hasattr(thread, "step"):
             keep(f"{thread.step}-{NODE}", {"sum": given, "change": named(optimizer.layout, moved)})

@@ -7,6 +7,7 @@ from splitlap.job import with_settings
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.rollout import Rollout
 from splitlap.server import committer
 from splitlap.server.shared_block import holds_sum
 
@@ -19,7 +20,7 @@ def with_more_text_expected(words):
 
 def with_no_last_merge(words):
     """As at a stop of release 0.5.0, after which the offices that have text left are revoked."""
-    Leader.is_current = property(lambda _: False, lambda *_: None)
+    Rollout.is_current = False
     Leader._is_last_merge = committer.holds_sum = lambda *_: False
     return main(words)
 

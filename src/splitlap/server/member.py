@@ -128,7 +128,7 @@ class Member:
         self.at_barrier: asyncio.Future[AtBarrier] | None = None
         self._weights = {start.record.version: self._for_passes(start.client, replica.weights)}
         base, since = salvaged or (start, None)
-        self.salvage, at = (since.record, since.at) if since else (None, None)
+        self.salvage = since.record if since else None
         if since:
             saved_block = m.Block(base.record.block, self._whole_block(base), True, keep=True)
             is_same = since.at.job == begin.job and since.record.block == start.record.block
@@ -138,7 +138,7 @@ class Member:
         self._lacking_start: set[int] = set()  # the links of offices with feedback that need it
         self._decoding = asyncio.Lock()
         self._begin, self.log_heads = begin, LogHeads(log, begin)
-        first = self.salvage or start.record
+        first, at = (since.record, since.at) if since else (start.record, None)
         self.unsaved = Unsaved[AtMerge](origin_of(begin), len(begin.members), first, at)
         tier = len(begin.members), pays_for_salvage_until(begin, saved), begin.upgraded
         self._gatherings = Gatherings(begin.job.train, start.record, *tier)
