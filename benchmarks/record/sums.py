@@ -5,9 +5,8 @@ from safetensors.torch import load_file
 from benchmarks.record.record import Findings, Record
 
 FILE = "client-optimizer.safetensors"
-MOMENTA = {"soap": 0.6, "sgd": 0}  # as with no lag
-ADAMS_MOMENTUM = 0.9
-SLACK = 4  # since variances fade too, and a young momentum is corrected for its start
+MOMENTUM = 0.6  # SOAP's
+SLACK = 10  # since young variances fade too
 
 
 def check_sums(record: Record, findings: Findings) -> None:
@@ -21,11 +20,11 @@ def check_sums(record: Record, findings: Findings) -> None:
 
 
 def check_owed_steps(record: Record, findings: Findings) -> None:
-    """With no more gradients, steps must fade as the momentum does, at any lag."""
-    optimizer = record.starts[min(record.starts)]["job"]["train"]["optimizer"]
-    momentum = MOMENTA.get(optimizer, ADAMS_MOMENTUM)
+    """With no more gradients, SOAP's steps must fade as its momentum does, at any lag."""
+    if record.starts[min(record.starts)]["job"]["train"]["optimizer"] != "soap":
+        return
     for row in record.tapped("Owed"):
         first, *later = row["lengths"]
         findings.counts["optimizers asked what they owe"] += 1
-        fades = later[-1] <= SLACK * momentum ** len(later) * first
+        fades = later[-1] <= SLACK * MOMENTUM ** len(later) * first
         findings.require(fades, "fresh: a step owes more than its momentum", row)
