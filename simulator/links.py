@@ -55,8 +55,8 @@ class Registry:
         return [follower for unreached, follower in recent if unreached == leader]
 
     @property
-    def alive(self) -> int:
-        return sum(self.clock.now - at < ALIVE_SECONDS for at in self.seen_at.values())
+    def alive(self) -> list[str]:
+        return [x for x, at in self.seen_at.items() if self.clock.now - at < ALIVE_SECONDS]
 
     @property
     def holder(self) -> str | None:

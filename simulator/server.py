@@ -130,6 +130,10 @@ class Server:
             self._carry_out(effect)
 
     def _carry_out(self, effect: Effect) -> None:
+        if isinstance(effect, f.Knock):  # which draws nothing from the seed
+            seconds = 2 * self.tier.scenario.tier_delay + self._travel(effect)
+            self.term.after(seconds, self._knock, effect.server)
+            return
         seconds = self.tier.scenario.tier_delay * self.rng.uniform(1, 3) + self._travel(effect)
         soon = partial(self.term.after, seconds)
         match effect:
@@ -175,8 +179,8 @@ class Server:
                 return (LOOK_TRIPS + LEASE_TRIPS) * call
             case f.Renew() | f.Prepare() | f.Open():
                 return LEASE_TRIPS * call
-            case f.Follow(leader):
-                return DIAL_TRIPS * 2 * self.network.apart(self.name, leader)
+            case f.Follow(server) | f.Knock(server):
+                return DIAL_TRIPS * 2 * self.network.apart(self.name, server)
         return 0
 
     def _clear_away(self) -> None:
@@ -242,6 +246,12 @@ class Server:
             near.on_message = partial(self._from_leader, leader)
             near.on_closed = partial(self.tell_rules, self.rules.end)
             near.send(join)
+
+    def _knock(self, server: str) -> None:
+        is_dead = not self.tier.machines[server].process.alive
+        if is_dead and not self.network.seconds_cut((self.name, server)):
+            self.rules.found_shut(server)
+            self.poller.soon()
 
     def _welcome(self, link: End, join: f.Join) -> None:
         server = link.peer.name

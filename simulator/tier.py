@@ -86,6 +86,7 @@ class Tier:
             ended=commit.ended,
             seen_at=self.clock.now,
             sites=self.sites,
+            is_unsaved=commit.running,
         )
 
     def answering(self, server: str) -> Member | None:

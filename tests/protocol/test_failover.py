@@ -258,7 +258,7 @@ def test_large_checkpoints_are_far_apart_from_the_first_and_no_drain_waits_for_o
 
 
 def test_a_start_does_not_wait_long_for_a_loading_server_since_joining_is_cheap():
-    view = f.View("abc", frozenset(), frozenset(), 3, 0, "", JOB, False, False, seen_at=99)
+    view = f.View("abc", frozenset(), frozenset(), "abc", 0, "", JOB, False, False, seen_at=99)
     rules = Failover("a", "model", view, 0)
     rules.checkpoint_bytes = 15 * 10**8
     rules.poll(0), rules.still_loading("c"), rules.elected("a", 0)
@@ -292,7 +292,7 @@ def test_a_leader_that_loses_the_registry_is_replaced():
 
 @pytest.mark.parametrize("has_others", [True, False])
 def test_a_leader_that_can_renew_its_lease_but_not_commit_makes_way(has_others):
-    view = f.View("ab", frozenset(), frozenset(), 1, 1, "a", JOB, False, False, seen_at=0)
+    view = f.View("ab", frozenset(), frozenset(), "a", 1, "a", JOB, False, False, seen_at=0)
     rules = Failover("a", "", view, 0)
     rules.poll(0), rules.elected("a", 0)
     if has_others:
@@ -357,7 +357,7 @@ def test_one_of_two_servers_that_keeps_falling_silent_sits_out():
 
 def waits(arrived: str, predecessor: str) -> bool:
     """Server "a" has taken the lease, and "bcde" are up."""
-    view = f.View("abcde", frozenset(), frozenset(), 5, 0, "", JOB, False, False, 0)
+    view = f.View("abcde", frozenset(), frozenset(), "abcde", 0, "", JOB, False, False, 0)
     rules = Failover("a", "model", view, 0)
     for now, holder in enumerate((predecessor or None, "a")):
         rules.end("it does not answer", now - 0.5)
@@ -433,11 +433,11 @@ def test_a_regrouping_gives_no_healthy_servers_place_to_one_that_cannot_be_reach
 
 
 def test_a_leader_keeps_gathering_while_most_live_servers_are_missing():
-    view = f.View("abcde", frozenset(), frozenset(), 5, 0, "", JOB, False, False, 0)
+    view = f.View("abcde", frozenset(), frozenset(), "abcde", 0, "", JOB, False, False, 0)
     rules = Failover("a", "model", view, 0)
     rules.poll(0)
     rules.elected("a", 0)
-    rules._gone = set("cde")  # they are not awaited, yet the registry counts them as alive
+    rules.muster.give_up("cde")  # they are not awaited, yet the registry counts them as alive
     rules.joined("b", f.Join("model", False), 1)
     rules.poll(1)
     assert rules.phase == "gathering"

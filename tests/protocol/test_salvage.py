@@ -204,15 +204,19 @@ def test_slow_disks_are_awaited_for_as_long_as_the_work_would_take_again():
     assert times(run(world, 90), "resume", generation=2) and not world.tier.rollbacks
 
 
-def test_survivors_keep_their_work_while_the_start_is_scored_and_the_start_gets_its_score():
+@pytest.mark.parametrize("seed", range(4))
+def test_survivors_keep_their_work_while_the_start_is_scored_and_the_start_gets_its_score(seed):
     scorers = tuple(OfficeSpec(f"client-{n}", 10**4, 1, rtt=8 if n else 0.1) for n in range(4))
-    world = run(World(Scenario(JOB, scorers, 4)), 8)
+    world = run(World(Scenario(JOB, scorers, 4, seed=seed)), 8)
     assert times(world, "share") and not times(world, "commit") + times(world, "evaluate")
     world.tier.crash(members(world)[1], 100)
     assert len(members(run(world, 30))) == 3
     assert not world.tier.rollbacks and times(world, "commit", salvaged=True)
-    history = run(world, 60).tier.generation.leader.history
-    assert history.began_untrained and len(history.befores) > 2
+    leader = run(world, 30).tier.generation.leader
+    while len(times(world, "evaluate")) < 4:
+        world.clock.step()
+    assert times(world, "evaluate", checkpoint=0) == times(world, "evaluate")[:1]
+    assert leader.history.began_untrained and len(leader.history.befores) > 2
 
 
 def test_survivors_keep_their_work_while_a_scored_start_awaits_its_offices():

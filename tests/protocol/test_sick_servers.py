@@ -20,7 +20,7 @@ from splitlap.protocol.status import Status
 
 
 def elected(holder, servers):
-    view = f.View(servers, frozenset(), frozenset(), len(servers), 0, "", JOB, False, False, 0)
+    view = f.View(servers, frozenset(), frozenset(), servers, 0, "", JOB, False, False, 0)
     rules = Failover("a", "model", view, 0)
     rules.poll(0)
     rules.elected(holder, 0)

@@ -22,7 +22,7 @@ class View:
     servers: Collection[str]
     clients: frozenset[str]
     dismissed: frozenset[str]
-    alive: int  # servers that reach the registry
+    alive: Collection[str]  # servers that hold a lease, and so reach the registry
     generation: int
     leader: str  # of that generation
     job: Job
@@ -33,6 +33,7 @@ class View:
     unwritten_since: float | None = None  # a commit has been failing, though reads may work
     sites: Mapping[str, str] = field(default_factory=dict)  # by server
     is_full: bool = False  # so that commit fails, as would any other server's
+    is_unsaved: bool = False  # that generation may have work that no checkpoint has
     upgraded: bool = True  # see `Rollout.is_upgraded`
     current: bool = True  # see `Rollout.is_current`
 
@@ -60,6 +61,7 @@ class Join(Message, frozen=True):
     could_not_meet: str = ""  # why not: a probe may pass where TLS does not
     process: float = 0  # tells a restart from a new connection
     health: dict[str, Health] = msgspec.field(default_factory=dict)
+    is_leaving: bool = False  # and has stayed only for the unsaved work that it may hold
 
 
 class Heartbeat(Message, frozen=True):
@@ -120,7 +122,7 @@ class LeaderHeartbeat(Message, frozen=True):
     rides_outage: bool
     is_leaving: bool
     health: dict[str, Health]
-    needs_spares: bool = False  # the members alone are too few for the copies
+    needs_spares: bool = False  # those that are no members, for the copies or for unsaved work
 
 
 class TooSlow(Message, frozen=True):
@@ -158,6 +160,13 @@ class Follow(Effect):
 
     leader: str
     join: Join
+
+
+@dataclass(slots=True)
+class Knock(Effect):
+    """Dial it. If nothing listens there, say `found_shut`."""
+
+    server: str
 
 
 @dataclass(slots=True)

@@ -6,6 +6,7 @@
 - Whoever holds the registry's lease leads, and the others dial it. The lease only keeps servers
   from competing: the compare-and-swap on the commit record is what fences an old leader. So the
   lease is short, and a follower may free that of a leader whose process is plainly gone.
+- A new leader waits for every server that may be up, until one deadline (`muster.py`).
 - Members are those that get through, since a server may reach the registry and not its peers. A
   leader that most servers cannot reach stands down, and follows the next one at once: servers that
   rested in turn would each find themselves alone, for ever.
@@ -18,6 +19,8 @@
   the tier and commits first. While nothing can be saved it is put off, even once the drain has
   begun, or it would stop training. A large job's save is dear, so where no server is going away
   it hands its last merge on in memory instead.
+- Between two generations, unsaved work is only in the last members' memory. So one that is told
+  to stop then stays for the next generation, if that goes on from such work.
 - After a planned stop, newcomers wait for as long as they would need to repay a regrouping. So in
   a rolling restart, one regrouping lets one server go and takes the last one back. They wait as
   long after a start without servers that were still loading, so that those join together.
@@ -37,6 +40,7 @@ from splitlap.protocol.effects import Core, Effect
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.placement import SLOW_FACTOR
 from splitlap.protocol.lineup import TOO_SLOW, Lineup
+from splitlap.protocol.muster import Muster
 from splitlap.protocol.outage import (
     CUT_OFF_DRAIN_SECONDS,
     OLD_VIEW,
@@ -56,9 +60,7 @@ REST_SECONDS = 0.1
 ENDED_REST_SECONDS = 1.0
 ABSTAIN_SECONDS = 2 * LEASE_SECONDS  # so that another server takes the lease
 HEAD_START_SECONDS = 1.0
-WARM_GATHER_SECONDS = 1.0  # since the last arrival
-LAST_GATHER_SECONDS = 0.35  # likewise, if only one is missing after a failure: it has died
-COLD_GATHER_SECONDS = 20.0
+COLD_GATHER_SECONDS = 20.0  # for servers that may yet be started
 SALVAGE_SECONDS, SALVAGE_SAVES = 5.0, 3  # for its copies: the sum of the two
 STEER_SECONDS = 1.0
 RIVAL_SECONDS = REGISTRY_SILENCE_SECONDS + COLD_GATHER_SECONDS  # to stand down, after an outage
@@ -88,7 +90,7 @@ class Failover(Core):
         super().__init__()
         self.name, self.model, self.view, self.now = name, model, view, now
         self.phase: Phase = "resting"
-        self.lineup, self.replication = Lineup(), Replication()
+        self.lineup, self.replication, self.muster = Lineup(), Replication(), Muster()
         self.probation, self.outage = self.lineup.probation, Outage()
         self.checkpoint_bytes = 0  # the shell sets it, like `model` and `view`
         self._process = self._heartbeat_at = now
@@ -96,25 +98,26 @@ class Failover(Core):
         self._due_at = now  # the end of a rest, or the next renewal of the lease
         self._stands_from = now
         self._is_member = self._was_member = False
+        self._is_needed = False  # though it is no member: for the copies, or for its unsaved work
         self._leave_by = inf
+        self._leavers: set[str] = set()  # that were to go at the last generation's end
         self._departure_at = -inf  # when another server last said that it was leaving, or was late
         # As a follower.
         self._followed = self._lost_leader = ""
-        self._is_needed = False  # for the copies, even if it sits out
+        self._leader_heard_at = -inf
         self._followed_in = 0  # the registry's generation when it dialled
         self._unmet: list[str] = []  # why its last meetings failed
         self._usual_seconds: float | None = None  # of the others, while this one is too slow
         self._slow_since = self._time_at = 0.0
         # As the leader.
         self._members: list[str] = []
-        self._gone: list[str] = []  # the last leader, and members that fell silent: not waited for
+        self._newcomers: set[str] = set()  # for whom it has regrouped
         self._heard_at: dict[str, float] = {}
-        self._gather_until = self._warm_until = self._steer_at = self._accompanied_at = 0.0
+        self._gather_until = self._knock_at = self._steer_at = self._accompanied_at = 0.0
         self._began_upgraded = self._began_current = True  # the generation that this server leads
         self._probing = self._draining = False
-        self._has_failed = False  # its last generation
-        self._most_are_late = False  # for this gathering
-        self._reached_at = -inf  # when its leader, or most of its members, last got through to it
+        self._is_cold = True  # none who are here were members, so the others may yet be started
+        self._was_orderly = False  # the end of the last generation, which this server led
         self._offers: dict[str, f.Offer | f.Veto | None] = {}
         self._uncopied: f.Offer | None = None  # a salvage whose copies all are waiting for
         self._given_up: tuple[int, str] | None = None  # the last one that got none in time
@@ -124,7 +127,6 @@ class Failover(Core):
         self._joining_since = inf
         self._unscored = (-inf, now)  # the last checkpoint scored, and when a later one began to be
         self._unreached_by: set[str] = set()
-        self._loading: set[str] = set()
         self._short_since, self._yields_from, self._yield_gap = inf, now, FIRST_YIELD_GAP_SECONDS
 
     @property
@@ -159,6 +161,7 @@ class Failover(Core):
             if holder not in (None, self.name) and not is_passing:
                 self.end("another server has become the leader", now)
         elif self.phase == "campaigning":
+            self._is_needed &= self.view.is_unsaved and not self._is_cut_off
             if holder is None or (holder == self.name and now < self._stands_from):
                 self.end(self.view.obstacle, now)
             elif holder == self.name:
@@ -173,10 +176,7 @@ class Failover(Core):
             return
         self.emit(f.End(reason, self._is_member))
         self._note_save()
-        gone = [self._followed, *self.lineup.leaving]
-        gone += self.lineup.note_silence(self._heard_at | {self.name: now}, now)
-        if self._heard_at:
-            self._reached_at = median_low((self._heard_at | {self.name: now}).values())
+        self._note_absences(has_failed=bool(reason))
         if self.view.ended:
             self.probation.forget_processes()
         for server in list(self.lineup.linked):
@@ -184,16 +184,16 @@ class Failover(Core):
         self.replication.end()
         self.outage.in_touch.clear()
         if self._is_member:
-            self._lost_leader, self._has_failed = self._followed, bool(reason)
+            self._lost_leader, self._is_needed = self._followed, self._was_member
         if self.phase != "campaigning":
-            self._gone, self._followed = gone, ""
+            self._followed = ""
             if self._unfitness:
                 self._stands_from = now + ABSTAIN_SECONDS
-            elif now < self._yields_from:  # those that have not tried come first
+            elif now < self._yields_from or self._is_leaving:  # the others come first
                 self._stands_from = max(self._stands_from, now + HEAD_START_SECONDS)
         self.phase, self.leader, self._members, self._heard_at = "resting", None, [], {}
-        self._is_member = self._probing = self._draining = self._most_are_late = False
-        self._offers, self._joining_since, self._is_needed = {}, inf, False
+        self._is_member = self._probing = self._draining = False
+        self._offers, self._joining_since = {}, inf
         self._unreached_by, self._short_since, self._parting_since = set(), inf, inf
         self._due_at = now + (ENDED_REST_SECONDS if self.view.ended else REST_SECONDS)
 
@@ -220,6 +220,7 @@ class Failover(Core):
 
     def turned_away(self, reason: str, now: float) -> None:
         """Ends the try at following a leader that refuses connections, and may free its lease."""
+        self.muster.give_up([self._followed])
         if self.phase == "following" and self._followed == self._lost_leader:
             self._lost_leader = ""  # only once, in case it was a firewall's doing
             self.emit(f.Release(self._followed))
@@ -227,7 +228,9 @@ class Failover(Core):
 
     def leader_heartbeat(self, heartbeat: f.LeaderHeartbeat, now: float) -> None:
         self.probation.merge(heartbeat.health, now)
-        self._reached_at, self._is_needed = now, heartbeat.needs_spares
+        self.muster.forget()
+        self._leader_heard_at, self._is_needed = now, heartbeat.needs_spares
+        self._leavers, self._newcomers = {self._followed} if heartbeat.is_leaving else set(), set()
         del self._unmet[:-1]  # the leader has been told, and only a new failure earns another term
         if heartbeat.is_leaving:
             self._departure_at = now
@@ -257,8 +260,10 @@ class Failover(Core):
         if self.phase not in WITH_LEASE or join.model != self.model:
             return False
         self.lineup.add(server, join, now)
-        if join.was_member:  # each notices a silent server at its own time
-            self._warm_until = now + WARM_GATHER_SECONDS
+        self.muster.arrived(server)
+        if join.was_member:
+            self._is_cold = False
+            self._gather_until = min(self._gather_until, now + f.SILENCE_SECONDS)
         return True
 
     def heard(self, server: str, message: object, now: float) -> None:
@@ -285,7 +290,11 @@ class Failover(Core):
 
     def still_loading(self, servers: Collection[str]) -> None:
         """Takes those that are up, but could not dial any leader yet."""
-        self._loading = set(servers)
+        self.muster.loading = set(servers)
+
+    def found_shut(self, server: str) -> None:
+        if server not in self.lineup.linked:
+            self.muster.give_up([server])
 
     def could_not_fetch(self, unreached: Collection[str], now: float) -> None:
         """A leader that lacks the newest checkpoint, and can dial no follower, makes way."""
@@ -294,6 +303,7 @@ class Failover(Core):
             self._stand_down("this server lacks the newest checkpoint, and cannot dial the others")
 
     def lost(self, server: str, reason: str, now: float) -> None:
+        self.muster.missing_since([server], -inf if server in self.lineup.leaving else now)
         self.lineup.remove(server)
         self.replication.lost(server)
         self.outage.in_touch.discard(server)
@@ -339,8 +349,9 @@ class Failover(Core):
             self._stands_from = now + ABSTAIN_SECONDS  # that one may be riding out the outage
         if self._rides_outage:
             self.outage.shared_at = now
+        self.muster.follow(self.view, now)
         has_a_part = self._is_member or self._is_needed
-        if self._leave_by < inf and (now >= self._leave_by or not has_a_part):
+        if self._is_leaving and (now >= self._leave_by or not has_a_part):
             self._depart()
         if self.phase == "resting" and now >= self._due_at:
             self.phase = "campaigning"
@@ -351,6 +362,8 @@ class Failover(Core):
             self._keep_lease()
         if self.phase == "gathering":
             self._gather()
+        if self.phase in WITH_LEASE and now >= self._knock_at:
+            self._knock()
         if self._probing and (others := self.lineup.able_to_meet(now, self._members)) is not None:
             self._probing = False
             self._line_up([self.name, *others])
@@ -371,12 +384,15 @@ class Failover(Core):
         if self.phase == "following":
             heartbeat = f.Heartbeat(has_registry(self.view, now), self._is_cut_off)
             self.emit(f.Tell(self._followed, heartbeat))
+            if self._is_leaving:  # it may have had no link when it first said so
+                self.emit(f.Tell(self._followed, f.Leaving()))
         elif self.phase in WITH_LEASE:
-            if not (is_leaving := self._leave_by < inf):
+            if not self._is_leaving:
                 self.probation.note_process(self.name, self._process, now)
             self.probation.keep_only(self.view.servers)
             health = self.probation.records(now)
-            ours = f.LeaderHeartbeat(self._rides_outage, is_leaving, health, self._needs_spares)
+            needs_all = self._needs_spares or (self.leader is None and self.view.is_unsaved)
+            ours = f.LeaderHeartbeat(self._rides_outage, self._is_leaving, health, needs_all)
             for server in sorted(self.lineup.linked):
                 self.emit(f.Tell(server, ours))
 
@@ -391,16 +407,37 @@ class Failover(Core):
         return {self.name, *self.lineup.linked}
 
     @property
+    def _coming(self) -> set[str]:
+        return self.muster.coming(self.view, self._together, self.now)
+
+    @property
+    def _is_leaving(self) -> bool:
+        return self._leave_by < inf
+
+    @property
     def _unfitness(self) -> str:
         """Why another server had better lead, if so."""
         is_slow = self._usual_seconds is not None
         return TOO_SLOW if is_slow else self.probation.out(self.now).get(self.name, "")
 
+    def _note_absences(self, has_failed: bool) -> None:
+        """Notes, as its links are closed, whom the next gathering need not wait for in full."""
+        muster, now = self.muster, self.now
+        for server in self.lineup.note_silence(self._heard_at | {self.name: now}, now):
+            muster.missing_since([server], self._heard_at[server])
+        if self.phase == "following" and now - self._leader_heard_at > f.SILENCE_SECONDS / 2:
+            muster.missing_since([self._followed], self._leader_heard_at)
+        if self.phase in WITH_LEASE:
+            self._leavers = set(self.lineup.leaving)
+            muster.dismiss(self.lineup.linked)
+        if self.phase != "campaigning":
+            self._was_orderly = self.phase == "leading" and not has_failed
+
     def _depart(self) -> None:
         self.end("this server had to stop before the tier had saved its work", self.now)
         self.emit(f.Release(self.name))
         self.emit(f.Left())
-        self._leave_by, self._due_at = inf, self.now + AWAY_SECONDS
+        self._leave_by, self._due_at, self._is_needed = inf, self.now + AWAY_SECONDS, False
 
     def _follow(self, leader: str) -> None:
         self.phase, self._followed, self._followed_in = "following", leader, self.view.generation
@@ -408,7 +445,8 @@ class Failover(Core):
         slow = self._usual_seconds is not None
         unmet = self._unmet[-1] if len(self._unmet) > 1 else ""  # once may be another's death
         health = self.probation.records(self.now)
-        join = f.Join(self.model, self._was_member, slow, unmet, self._process, health)
+        about = slow, unmet, self._process, health, self._is_leaving
+        join = f.Join(self.model, self._was_member, *about)
         self.emit(f.Follow(leader, join))
 
     def _keep_following(self) -> None:
@@ -425,8 +463,11 @@ class Failover(Core):
         self.phase, self._due_at = "gathering", self.now + LEASE_SECONDS / 4
         self._usual_seconds = None  # it is judged afresh
         self.probation.excuse(self.name, self.now)
-        self._gather_until = self.now + COLD_GATHER_SECONDS
-        self._warm_until = self.now + WARM_GATHER_SECONDS if self._was_member else inf
+        self._is_cold, self._knock_at = not self._was_member, self.now
+        seconds = COLD_GATHER_SECONDS if self._is_cold else f.SILENCE_SECONDS
+        self._gather_until = self.now + seconds
+        if not self.view.is_unsaved:  # or else they stay for that work
+            self.muster.give_up(self._leavers)
 
     @property
     def _is_cut_off(self) -> bool:
@@ -440,7 +481,7 @@ class Failover(Core):
     @property
     def _is_short(self) -> bool:
         """Whether too few servers can store a copy."""
-        too_few = 1 + len(self.lineup.linked) < min(COPIES, len(self.view.servers))
+        too_few = len(self._together | self._coming) < min(COPIES, len(self.view.servers))
         return too_few or self.replication.stuck_since < inf
 
     @property
@@ -452,7 +493,7 @@ class Failover(Core):
     def _is_hopeless(self) -> bool:
         """Whether copies are lacking, and no server that is starting could make up for that."""
         is_stuck = self.now - self.replication.stuck_since > STUCK_LEAVE_SECONDS
-        return is_stuck and self.view.alive <= 1 + len(self.lineup.linked)
+        return is_stuck and len(self.view.alive) <= 1 + len(self.lineup.linked)
 
     @property
     def _cannot_save(self) -> bool:
@@ -471,27 +512,33 @@ class Failover(Core):
             self.emit(f.Renew(inquires=self._is_short))
 
     def _gather(self) -> None:
-        excused = {self.name, *self._gone, *self.lineup.excluded(self.now)}
-        awaited = set(self.view.servers) - excused - self.lineup.linked
-        could_come = self.view.alive - len(self._loading - self._together)
-        outnumbered = 2 * len(self._together) < could_come
-        until = min(self._gather_until, self._warm_until)
-        missing = (awaited | {*self._gone} & {*self.view.servers}) - self._together
-        if self._has_failed and len(missing) == 1 and not outnumbered:
-            until = min(until, self._warm_until - WARM_GATHER_SECONDS + LAST_GATHER_SECONDS)
-        self._most_are_late |= outnumbered and self.now >= until
-        if self._most_are_late and len(missing) > 1:  # they may be letting thousands of offices go
-            until = max(until, self._reached_at + f.SILENCE_SECONDS)
-        if (awaited or outnumbered) and self.now < until:
+        missing = set(self.view.servers) - self._together
+        awaited = self.muster.not_given_up(missing, self.now) if self._is_cold else self._coming
+        outnumbered = 2 * len(self._together) < len(self.muster.able(self.view) | self._together)
+        if (awaited or outnumbered) and self.now < self._gather_until:
             return
         if outnumbered:
             self._stand_down("most servers are up but cannot reach this one")
-        else:
-            self.phase = "preparing"
-            self.emit(f.Prepare())
+            return
+        self.lineup.note_missed(self._newcomers & awaited, self.now)
+        self.muster.give_up(missing)
+        self.phase, self._newcomers = "preparing", set()
+        self.emit(f.Prepare())
+
+    def _knock(self) -> None:
+        """Spares the wait for a process that has died, whose lease outlives it.
+
+        Not if all were here a moment ago, since a firewall may refuse only calls from this side.
+        """
+        self._knock_at = self.now + f.HEARTBEAT_SECONDS
+        if self.phase != "gathering" or not (self._is_cold or self._was_orderly):
+            for server in sorted(self._coming):
+                self.emit(f.Knock(server))
 
     def _probe(self) -> None:
         servers = self.lineup.eligible(self.view.servers, self.now)
+        if self.phase == "probing" and self.view.is_unsaved:
+            servers += self.lineup.staying_for_work(self.view.servers)
         self.lineup.expect_probes(servers, self.now)
         self._probing = True
         for server in servers:
@@ -502,21 +549,29 @@ class Failover(Core):
             self._open(able)
         elif self.leader is not None and len(able) > len(self._members):
             self._joining_since = min(self._joining_since, self.now)
+            self._newcomers = set(able) - set(self._members)
             self._regroup(self.leader, all_stay=True)
 
-    def _open(self, members: list[str]) -> None:
+    def _open(self, able: list[str]) -> None:
+        salvage = self._choose_salvage(able)
+        if self._is_leaving and not salvage:
+            self._depart()
+            return
+        members = [server for server in able if salvage or server not in self.lineup.leaving]
         self.phase, self._members, self._is_member = "leading", members, True
         self._heard_at = dict.fromkeys(members, self.now)
-        if self._loading - self._together:
+        if self.muster.loading - self._together:
             self._departure_at = self.now
-        unbroken = self.lineup.unbroken | ({self.name} if self._was_member else set())
-        salvage, self._uncopied = choose(self._offers, members, unbroken), None
-        if salvage and not salvage.is_planned:
-            if self._is_short or self._given_up == (salvage.offer.version, salvage.offer.digest):
-                salvage = None
-            else:
-                self._uncopied = salvage.offer
+        self._uncopied = salvage.offer if salvage and not salvage.is_planned else None
         self.emit(f.Open(members, salvage))
+
+    def _choose_salvage(self, members: list[str]) -> f.Salvage | None:
+        unbroken = self.lineup.unbroken | ({self.name} if self._was_member else set())
+        salvage = choose(self._offers, members, unbroken)
+        if salvage is None or salvage.is_planned:
+            return salvage
+        is_given_up = self._given_up == (salvage.offer.version, salvage.offer.digest)
+        return None if self._is_short or is_given_up else salvage
 
     def _watch_salvage(self, offer: f.Offer) -> None:
         """Waits for its copies as long as its work took, which is what a rollback costs."""
@@ -541,7 +596,8 @@ class Failover(Core):
         copies, sites = self.replication, self.view.sites
         ranks = groupby(sorted(self._together, key=preference), preference)
         servers = [x for _, equals in ranks for x in spread(equals, sites, copies.checkpoint or 0)]
-        for server in copies.whom_to_ask(servers, len(self.view.servers), sites, self.now):
+        roster_size = len(self.view.servers)
+        for server in copies.whom_to_ask(servers, self._coming, roster_size, sites, self.now):
             self.emit(f.AskToStore(server))
 
     def _steer(self, leader: Leader) -> None:
@@ -574,7 +630,7 @@ class Failover(Core):
 
     @property
     def _loses_a_member(self) -> bool:
-        return self._leave_by < inf or not self.lineup.leaving.isdisjoint(self._members)
+        return self._is_leaving or not self.lineup.leaving.isdisjoint(self._members)
 
     def _regroup_for_partings(self, leader: Leader) -> None:
         lineup, now = self.lineup, self.now
@@ -608,7 +664,7 @@ class Failover(Core):
 
     def _end_if_in_vain(self, leader: Leader) -> None:
         view, now, yields = self.view, self.now, self._should_yield()
-        if self.lineup.linked or leader.directory.owners or view.alive == 1:
+        if self.lineup.linked or leader.directory.owners or len(view.alive) == 1:
             self._accompanied_at = now
         is_stuck = self._draining and now - self.replication.stuck_since > STUCK_DRAIN_SECONDS
         if now - self._accompanied_at > LONELY_SECONDS:
@@ -643,8 +699,9 @@ class Failover(Core):
         return self._save_seconds > QUICK_SAVE_SECONDS
 
     def _note_save(self) -> None:
-        if self.leader is not None and self.leader.cadence.took_seconds:
-            self.lineup.save_seconds = self.leader.cadence.took_seconds
+        """Until this server has led one, a save is taken to last as long as its size demands."""
+        took = self.leader.cadence.took_seconds if self.leader else 0
+        self.lineup.save_seconds = took or self.lineup.save_seconds or self._save_seconds
 
     def _leave_out(self, laggards: list[str], leader: Leader) -> None:
         paces = (each.load.seconds_per_micro_batch for each in leader.placement.reports.values())

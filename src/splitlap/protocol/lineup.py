@@ -8,6 +8,7 @@
 - A slow server sits out until it says that it is quick again.
 - Only taking part can show that a server can meet the others. Each try may cost a rollback, so
   each of its terms out is twice the last.
+- So it is with a newcomer that misses the regrouping which was made for it.
 - A server on probation sits out, but never more than half of them: then the fault is not theirs.
 """
 
@@ -24,6 +25,10 @@ FETCH_TERM_SECONDS = 30.0
 LONGEST_PROBE_SECONDS = SILENCE_SECONDS + 2
 FETCHING = "it is still fetching a checkpoint"
 LEAVING = "it is leaving"
+MISSED = (
+    f"it took over {SILENCE_SECONDS:.0f} s to come to a regrouping. Check its links to the other "
+    "servers and to the registry"
+)
 NO_REGISTRY = "it cannot reach the registry"
 TOO_SLOW = "it is so slow that every step waited for it"
 
@@ -49,6 +54,8 @@ class Lineup:
         self.probation.note_process(server, join.process, now)
         self._former = self._former | {server} if join.was_member else self._former - {server}
         self.slow = self.slow | {server} if join.too_slow else self.slow - {server}
+        if join.is_leaving:
+            self.leaving.add(server)
         if self._is_fetching(server):  # the answer was lost with its last link
             self._terms[server] = (now + FETCH_TERM_SECONDS, FETCHING)
         if join.could_not_meet:
@@ -81,6 +88,14 @@ class Lineup:
 
     def eligible(self, roster: Collection[str], now: float) -> list[str]:
         return sorted(self.linked.intersection(roster) - self.excluded(now).keys())
+
+    def staying_for_work(self, roster: Collection[str]) -> list[str]:
+        """Returns those that are leaving, and may hold the last generation's unsaved work."""
+        return sorted((self.leaving & self.unbroken).intersection(roster))
+
+    def note_missed(self, newcomers: Collection[str], now: float) -> None:
+        for server in newcomers:
+            self._exclude(server, MISSED, now)
 
     def notices(self, now: float) -> list[str]:
         cut = {name: f"it is cut off from {', '.join(x)}" for name, x in self._cut_off.items()}

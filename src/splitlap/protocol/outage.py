@@ -47,7 +47,7 @@ class Outage:
     def may_ride(self, view: View, together: int, now: float) -> bool:
         """Tells whether a leader, with that many servers in all, may ride out this outage."""
         is_shared = not (has_registry(view, now) or self.in_touch)
-        return is_shared and 2 * together > view.alive and seconds_to_ride(view, now) > 0
+        return is_shared and 2 * together > len(view.alive) and seconds_to_ride(view, now) > 0
 
     def is_cut_off(self, view: View, now: float) -> bool:
         """Goes by the view's age alone, since a look that hangs names no obstacle."""

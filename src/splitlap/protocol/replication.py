@@ -1,6 +1,7 @@
 """Which servers store a checkpoint, at its commit and when copies have been lost since.
 
 - A commit needs three servers, at two sites if two can store it. Servers with no site count as one.
+  A server that has no link just now, but is still waited for (`muster.py`), counts as one that can.
 - The three are far apart in the order of sites and names, and move on with each checkpoint.
 - One that is slow is not given up, but a spare is asked beside it, and those that answer first are
   the holders. A server that was slow or failed is asked last the next time.
@@ -102,15 +103,21 @@ class Replication:
         return self.checkpoint is not None and now - self._began_at > LATE_SECONDS + usual_seconds
 
     def whom_to_ask(
-        self, servers: list[str], roster_size: int, sites: Mapping[str, str], now: float
+        self,
+        servers: list[str],
+        coming: Iterable[str],
+        roster_size: int,
+        sites: Mapping[str, str],
+        now: float,
     ) -> list[str]:
-        """Picks who is to store a copy now, of all reachable `servers`, the best first."""
+        """Picks who is to store a copy now, of all linked `servers`, the best first."""
         self._needed = min(COPIES, roster_size)
         if (paused := now - self._polled_at) > RETRY_SECONDS:  # which is no disk's fault
             self._asked_at = {server: at + paused for server, at in self._asked_at.items()}
         self._polled_at = now
         others = [server for server in servers if server not in self.holders]
         hopeful = [server for server in others if server not in self._problems]
+        hopeful += [server for server in coming if server not in self.holders]
         is_stuck = len(self.holders) + len(hopeful) < self._needed
         self.stuck_since = min(self.stuck_since, now) if is_stuck else inf
         is_early = now - self._began_at < SECOND_SITE_SECONDS

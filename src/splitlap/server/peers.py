@@ -382,6 +382,18 @@ async def answer_probe(channel: Channel) -> None:
     channel.send(await channel.receive(DECODER))
 
 
+async def is_shut(address: str, name: str, credentials: Credentials) -> bool:
+    """Tells whether a call to that server fails at once. A pause or a cut gives no answer."""
+    try:
+        async with asyncio.timeout(PROBE_SECONDS):
+            (await reach(address, name, credentials, PROBE_PATH)).close()
+    except TimeoutError:
+        return False
+    except ChannelClosed:
+        return True
+    return False
+
+
 async def unreachable(addresses: Mapping[str, str], credentials: Credentials) -> tuple[str, ...]:
     """Names the servers with which this one could not exchange gradients."""
 

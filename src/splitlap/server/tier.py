@@ -175,7 +175,7 @@ class Tier:
             servers=roster.servers,
             clients=watch.offices,
             dismissed=watch.not_awaited,
-            alive=watch.alive,
+            alive=watch.alive_names,
             generation=commit.generation,
             leader=commit.leader,
             job=watch.job,
@@ -186,6 +186,7 @@ class Tier:
             unwritten_since=watch.unwritten_since,
             sites=roster.sites,
             is_full=watch.is_full,
+            is_unsaved=commit.running,
             upgraded=watch.server.upgraded.is_set(),
             current=watch.server.current.is_set(),
         )
@@ -209,6 +210,8 @@ class Tier:
                 self._resign(holder)
             case f.Follow(leader, join):
                 self._spawn(self._follow(leader, join))
+            case f.Knock(server):
+                self._spawn(self._knock(server))
             case f.Prepare():
                 self._spawn(self._prepare())
             case f.Open(members, salvage) if self._prepared:
@@ -470,6 +473,11 @@ class Tier:
         return search.files
 
     # Leading.
+
+    async def _knock(self, server: str) -> None:
+        address = self.watch.roster.servers.get(server)
+        if not address or await peers.is_shut(address, server, self.watch.server.credentials):
+            self._rules.found_shut(server)
 
     async def _prepare(self) -> None:
         async def fetch(reference: Reference) -> Files:
