@@ -305,7 +305,7 @@ def test_a_leader_that_can_renew_its_lease_but_not_commit_makes_way(has_others):
 @pytest.mark.parametrize("seen_at", [0, 12])
 def test_a_leader_whose_look_at_the_registry_hangs_leads_no_more(seen_at):
     """Such a look never fails, so the view names no obstacle."""
-    view = f.View("ab", frozenset(), frozenset(), 3, 1, "a", JOB, False, False, seen_at=0)
+    view = f.View("ab", frozenset(), frozenset(), "ab", 1, "a", JOB, False, False, seen_at=0)
     rules = Failover("a", "", view, 0)
     rules.poll(0), rules.elected("a", 0)
     rules.view = replace(view, seen_at=seen_at)

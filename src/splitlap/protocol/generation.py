@@ -97,7 +97,9 @@ class Failover(Core):
         self.leader: Leader | None = None  # its rules within the generation, once all have met
         self._due_at = now  # the end of a rest, or the next renewal of the lease
         self._stands_from = now
+        self._elected_in = 0  # the registry's generation at the last election
         self._is_member = self._was_member = False
+        self._member_of = 0  # the last such generation
         self._is_needed = False  # though it is no member: for the copies, or for its unsaved work
         self._leave_by = inf
         self._leavers: set[str] = set()  # that were to go at the last generation's end
@@ -105,7 +107,6 @@ class Failover(Core):
         # As a follower.
         self._followed = self._lost_leader = ""
         self._leader_heard_at = -inf
-        self._followed_in = 0  # the registry's generation when it dialled
         self._unmet: list[str] = []  # why its last meetings failed
         self._usual_seconds: float | None = None  # of the others, while this one is too slow
         self._slow_since = self._time_at = 0.0
@@ -161,7 +162,9 @@ class Failover(Core):
             if holder not in (None, self.name) and not is_passing:
                 self.end("another server has become the leader", now)
         elif self.phase == "campaigning":
-            self._is_needed &= self.view.is_unsaved and not self._is_cut_off
+            self._elected_in = self.view.generation
+            may_hold_work = self.view.is_unsaved and self._elected_in == self._member_of
+            self._is_needed = may_hold_work and not self._is_cut_off
             if holder is None or (holder == self.name and now < self._stands_from):
                 self.end(self.view.obstacle, now)
             elif holder == self.name:
@@ -184,7 +187,8 @@ class Failover(Core):
         self.replication.end()
         self.outage.in_touch.clear()
         if self._is_member:
-            self._lost_leader, self._is_needed = self._followed, self._was_member
+            self._lost_leader, self._member_of = self._followed, self._elected_in + 1
+            self._is_needed = True  # until the registry shows that its work is saved
         if self.phase != "campaigning":
             self._followed = ""
             if self._unfitness:
@@ -437,10 +441,10 @@ class Failover(Core):
         self.end("this server had to stop before the tier had saved its work", self.now)
         self.emit(f.Release(self.name))
         self.emit(f.Left())
-        self._leave_by, self._due_at, self._is_needed = inf, self.now + AWAY_SECONDS, False
+        self._leave_by, self._due_at = inf, self.now + AWAY_SECONDS
 
     def _follow(self, leader: str) -> None:
-        self.phase, self._followed, self._followed_in = "following", leader, self.view.generation
+        self.phase, self._followed = "following", leader
         self._time_at = min(self._time_at, self.now + TIMING_GAP_SECONDS)
         slow = self._usual_seconds is not None
         unmet = self._unmet[-1] if len(self._unmet) > 1 else ""  # once may be another's death
@@ -451,7 +455,7 @@ class Failover(Core):
 
     def _keep_following(self) -> None:
         view, drain = self.view, CUT_OFF_DRAIN_SECONDS if self._is_member else 0
-        if view.generation != self._followed_in and view.leader != self._followed:
+        if view.generation != self._elected_in and view.leader != self._followed:
             self.end("another server has become the leader", self.now)
         elif self.outage.is_cut_off(view, self.now - drain):
             self.end(view.obstacle or OLD_VIEW, self.now)
@@ -531,6 +535,8 @@ class Failover(Core):
         Not if all were here a moment ago, since a firewall may refuse only calls from this side.
         """
         self._knock_at = self.now + f.HEARTBEAT_SECONDS
+        if self.phase != "gathering":  # which has one deadline for all
+            self.muster.missing_since(self._coming, self.now)
         if self.phase != "gathering" or not (self._is_cold or self._was_orderly):
             for server in sorted(self._coming):
                 self.emit(f.Knock(server))
