@@ -151,7 +151,7 @@ class _Opening:
         if not (options.rest and snapshot.manifest.pending):
             (snapshot,) = deque(chain([snapshot], rest), maxlen=1)
         snapshot.replaced, snapshot.lots = reading.replaced, reading.lots
-        snapshot.is_fresh = not kept
+        snapshot.altered, snapshot.is_fresh = reading.altered, not kept
         return snapshot
 
     def _starting_point(self) -> tuple[Snapshot | None, Account | None, str | None]:
