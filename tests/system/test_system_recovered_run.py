@@ -6,7 +6,8 @@ from splitlap.operator.status import read_status
 
 
 def test_a_run_that_was_taken_back_trains_to_its_end_again(lab):
-    job = lab.job("checkpoint.every_seconds=0.2", "checkpoint.keep=99")
+    lab.write_notes(offices=2, notes=6)
+    job = lab.job("checkpoint.every_versions=4", "checkpoint.keep=99")
     first = lab.complete(job)
     back = ["--checkpoint", str(kept_checkpoints(lab.out)[0])]
     servers = [str(each.parent) for each in lab.out.glob("nodes/*/checkpoints")]
