@@ -21,74 +21,6 @@ from splitlap.protocol.messages import Texts
 from splitlap.protocol.tier_messages import Scored, StartEvaluation
 
 
-def after(*rights, losses=None):
-    """Each count, of 40 vouched answers, follows one more pass."""
-    checks = ()
-    for number, right in enumerate(rights, 1):
-        count = Count(40, right, 40 - right, losses[number - 1] if losses else 1)
-        checks = with_check(checks, Check(number, number, count), ())
-    return standing(checks, len(rights))
-
-
-@pytest.mark.parametrize(
-    ("rights", "state"),
-    [
-        ([], "unchecked"),
-        ([40], "learnt"),
-        ([11], "learning"),
-        ([11, 30, 39], "learning"),
-        ([40, 5, 15, 25, 35], "learning"),  # it wins back what it had
-        ([30, 30, 29], "stuck"),  # noisy labels
-        ([11, 11, 10], "stuck"),  # it is contradicted
-    ],
-)
-def test_an_office_is_compared_with_its_own_best(rights, state):
-    own = after(*rights)
-    assert (own.state, own.wants_round) == (state, state in ("learning", "slipping"))
-
-
-@pytest.mark.parametrize(("lesson", "wants_round"), [(32, True), (300, False)])
-def test_one_long_lesson_in_vain_is_enough_where_most_are_right(lesson, wants_round):
-    checks = (Check(at, at, Count(128, 84 + at, 44 - at, 1, lesson)) for at in (1, 2))
-    assert standing(tuple(checks), 2).wants_round == wants_round
-
-
-@pytest.mark.parametrize(("lesson", "wants_round"), [(32, True), (126, False)])
-def test_a_falling_loss_earns_no_long_lesson_where_most_are_right(lesson, wants_round):
-    checks = (Check(at, at, Count(108, 73, 35, x, lesson)) for at, x in ((1, 0.75), (2, 0.59)))
-    assert standing(tuple(checks), 2).wants_round == wants_round
-
-
-def test_to_win_back_what_others_undid_earns_no_further_round():
-    counts = [(1, 84), (2, 84), (2, 10), (3, 84)]
-    checks = [Check(at, x, Count(128, n, 128 - n)) for at, (x, n) in enumerate(counts, 1)]
-    assert [standing(tuple(checks), at).state for at in (3, 4)] == ["slipping", "stuck"]
-
-
-@pytest.mark.parametrize(("passes", "state"), [(4, "slipping"), (MOST_PASSES, "stuck")])
-def test_an_office_that_had_stopped_gaining_teaches_again_if_others_undo_its_answers(passes, state):
-    checks = tuple(Check(at, at, Count(40, 30, 10)) for at in range(1, passes + 1))
-    assert standing(checks, 20).wants_round is False
-    assert standing((*checks, Check(20, passes, Count(40, 9, 31))), 20).state == state
-
-
-@pytest.mark.parametrize(("lows", "state"), [([28, 27, 28], "stuck"), ([0, 10, 28], "slipping")])
-def test_offices_do_not_go_on_undoing_each_others_answers_unless_they_lose_ever_fewer(lows, state):
-    checks, states = (), []
-    for passes, low in enumerate(lows, 1):
-        for number, right in (2 * passes, 40), (2 * passes + 1, low):
-            checks = with_check(checks, Check(number, passes, Count(40, right, 40 - right)), ())
-        states.append(standing(checks, number).state)
-    assert states == ["slipping", "slipping", state]
-
-
-@pytest.mark.parametrize(
-    ("losses", "state"), [([1.46, 1.22, 1.23, 1.18], "learning"), ([1.2, 1.4, 1.2, 1.4], "stuck")]
-)
-def test_a_falling_loss_is_a_gain_before_any_answer_is_right(losses, state):
-    assert after(0, 0, 0, 0, losses=losses).state == state
-
-
 @pytest.mark.parametrize(
     ("vouched", "census", "state"),
     [
@@ -133,7 +65,7 @@ def test_many_checks_of_one_pass_take_no_more_room():
     checks = ()
     for number in range(1, 100):
         checks = with_check(checks, Check(number, 0, Count(40, number % 30, 5)), {50})
-    assert [each.checkpoint for each in checks] == [50, 89, 99]
+    assert [each.checkpoint for each in checks] == [50, 98, 99]
 
 
 def marks(right, loss=1, answers=40):
@@ -218,6 +150,12 @@ def test_every_office_that_has_not_checked_the_model_is_named():
     assert not status.is_doubted and "have not checked it: h, i, j, k, l, m." in status.notice
     commit = Commit(verdict=_verdict(Commit(), leader.history, 1, leader.handover))
     assert [*commit.unlearnt(leader.measures.record)] == [*"hijklm"]
+
+
+def test_the_ending_counts_hundreds_of_offices_in_a_few_lines():
+    names = [f"office-{number}" for number in range(400)]
+    notice = ended(chatting(names), **at(11, names)).notice
+    assert len(notice) < 1500 and "and 390 more" in notice and "status --all" in notice
 
 
 def test_wrong_answers_withhold_nothing_until_the_job_ends_though_it_has_no_leader():

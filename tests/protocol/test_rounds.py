@@ -17,10 +17,12 @@ from splitlap.operator.audit.checks import audit_events
 from splitlap.protocol import messages as m
 from splitlap.protocol.client import Client
 from splitlap.protocol.effects import Send
+from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader import rounds
+from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.leader.rounds import Rounds
-from splitlap.protocol.ledger import ROUND_EPOCHS, Account, is_round, number, place
+from splitlap.protocol.ledger import ROUND_EPOCHS, Account, Record, is_round, number, place
 from splitlap.protocol.rounds import SHORT_LESSON, Offer, RoundBook, round_numbers
 from splitlap.protocol.shard.stand_ins import StandIns
 
@@ -92,7 +94,7 @@ def test_a_rounds_rate_falls_from_the_top_and_only_a_long_one_has_a_lag(monkeypa
 
 def test_noise_and_contradiction_end_when_rounds_gain_nothing_and_block_nobody():
     result = run("noisy", "contradicted")
-    assert rounds_of(result) == {"client-1": 2, "client-2": 2}
+    assert rounds_of(result) == {"client-1": 1, "client-2": 1}
     assert states(result) == ["stuck", "stuck"]
     assert not result.status.is_doubted
 
@@ -174,7 +176,7 @@ def test_rounds_that_only_do_harm_leave_the_model_from_before_them(monkeypatch):
     def score(computer):
         rounds = sum(is_round(seq) for _, seq in computer._scoring.keys)
         own = honest(computer)
-        return replace(own, loss=own.loss + own.tokens * 0.3 * rounds / (2 * CHATS))
+        return replace(own, loss=own.loss + own.tokens * 0.3 * rounds / CHATS)
 
     honest = office.Learner._score
     monkeypatch.setattr(office.Learner, "_score", score)
@@ -186,6 +188,50 @@ def test_rounds_that_only_do_harm_leave_the_model_from_before_them(monkeypatch):
     *_, before, after = status.losses
     assert after.loss > before.loss + 0.2
     assert result.referee.committed[before.checkpoint].record.saved == 80 < status.saved
+
+
+def test_a_job_whose_last_round_undid_answers_ends_with_the_lowest_and_its_scores(monkeypatch):
+    def count_right(kind, taught, *more):
+        is_undone = sum(map(is_round, taught)) > CHATS
+        return counted("contradicted" if is_undone else kind, taught, *more)
+
+    counted, drawn = office.count_right, scenario("slow")
+    monkeypatch.setattr(office, "count_right", count_right)
+    offices = tuple(dataclasses.replace(each, held_out=1) for each in drawn.offices)
+    result = run_with_rounds(World(dataclasses.replace(drawn, offices=offices)))
+    status, answers = result.status, result.status.clients[1].answers
+    assert (status.ending, status.is_doubted, status.saved) == ("complete", False, 80 + 2 * CHATS)
+    assert result.referee.committed[status.model_checkpoint].record.saved == 80 + CHATS
+    assert (answers.state, answers.right) == ("stuck", 24) and status.loss_after
+
+
+def test_no_round_begins_while_an_office_may_have_release_0_5_0():
+    def calls(current):
+        book = RoundBook({"office": Offer(CHATS, MOST_ROUNDS)})
+        record = Record(history=History(rounds=book))
+        leader = Leader(scenario().job, 1, record, 1, ["server"], "", 0, current=current)
+        leader.set_roster(frozenset(book.offers))
+        return leader.measures.may_repeat("office")
+
+    assert calls(current=True) and not calls(current=False)
+
+
+@pytest.mark.parametrize(("resumed", "awaits"), [(True, True), (False, False)])
+def test_a_resume_awaits_an_office_with_wrong_answers_though_it_had_offered_no_round(
+    resumed, awaits
+):
+    drawn = scenario("slow", most_rounds=0)
+    offices = tuple(dataclasses.replace(each, held_out=1) for each in drawn.offices)
+    world = World(dataclasses.replace(drawn, offices=offices))
+    world.tier.finished = lambda *given: (ends.append(given), Tier.finished(world.tier, *given))
+    ends = []
+    world.run()
+    leader, finish = ends[-1]
+    record = replace(leader.measures.record, history=finish.history)
+    again = Leader(drawn.job, 9, record, 99, ["server"], "", 0, resumed=resumed, was_over=True)
+    again.set_roster(leader.measures.roster)
+    again.evaluator.owing_nothing = lambda: leader.measures.roster
+    assert again._awaits_offices() == awaits
 
 
 def test_a_pupil_whose_hours_end_goes_on_with_its_one_round():

@@ -28,7 +28,7 @@ from numpy.typing import NDArray
 
 from splitlap.client.passes import Passes
 from splitlap.client.policy import passes_in
-from splitlap.protocol.answers import QUICK_FALL, Count
+from splitlap.protocol.answers import Count
 from splitlap.protocol.marks import Marks
 from splitlap.protocol.rounds import SHORT_LESSON
 from splitlap.records.dataset import ChatTable, Indices, Scored
@@ -37,6 +37,7 @@ from splitlap.storage.files import encode_sealed, read_sealed, write_file
 LESSONS = "lessons.json"  # in a job's folder
 COMPANY = 4
 LEAST_DOUBT = 1e-3
+QUICK_FALL = 0.9  # of the loss, in one round
 FILLED = 3 / 4  # of a short lesson's micro-batches, since whole chats leave gaps
 
 Shares = NDArray[np.float64]

@@ -1,14 +1,13 @@
 """How far one office's answers are learnt, by its own counts of right answers.
 
-Loss cannot tell: an office that never learnt its facts can have the lowest. And no share of right
-answers suits all, since free-form answers are never exact and noisy labels have a ceiling. So an
-office is compared with itself, over its passes: the main one, and then each round.
+Loss cannot tell: an office that never learnt its facts can have the lowest. It only says whether
+rounds still gain: see `round_gains.py`.
 See journal/verdict-by-office.md.
 """
 
-from collections.abc import Container, Sequence
+from bisect import bisect_right
+from collections.abc import Collection, Sequence
 from functools import lru_cache
-from itertools import groupby
 from math import sqrt
 from typing import Literal
 
@@ -20,13 +19,11 @@ from splitlap.protocol.rounds import SHORT_LESSON
 
 CHECKED_BATCHES = 64  # the most micro-batches of its taught chats that an office counts
 MOST_PASSES = 8  # whatever an office claims
-PATIENCE = 2  # passes that gain nothing
-SLOW_FALL, QUICK_FALL = 0.98, 0.9  # of a loss in one pass. That of numbers falls slowly at first
 
 AnswerState = Literal[
     "unchecked",  # it has not counted its answers on these weights
     "learning",  # some that it vouches for are wrong, and teaching may mend that
-    "slipping",  # clearly fewer are right than after its last pass, and another may mend that
+    "slipping",  # only releases up to 0.5.0 say so, of one that is learning
     "free-form",  # some chats that no round may repeat are wrong, or not judged
     "learnt",  # every chat in its folder is right
     "stuck",  # some that it vouches for are wrong, and teaching gains no more
@@ -60,11 +57,6 @@ class Count(Struct, frozen=True, array_like=True):
         return self.lesson > 3 * SHORT_LESSON  # its two parts may each fill one, with gaps
 
     @property
-    def is_dear(self) -> bool:
-        """Most are right, and yet it would teach much again: its labels may be noisy."""
-        return self.has_long_lesson and not self.has_far_to_go
-
-    @property
     def has_far_to_go(self) -> bool:
         return self.lacks_a_kind or self.is_mostly_wrong
 
@@ -83,16 +75,8 @@ class Check(Struct, frozen=True, array_like=True):
     census: Census | None = None  # releases up to 0.5.0 took none
 
     @property
-    def right(self) -> int:
-        return self.taught.right + self.unseen.right
-
-    @property
     def text(self) -> tuple[int, str]:
         return self.taught.answers, self.census.digest if self.census else ""
-
-    @property
-    def has_wrong(self) -> bool:
-        return bool(self.taught.wrong)
 
 
 class NotJudged(Struct, frozen=True):
@@ -162,20 +146,24 @@ class Standing(Struct, frozen=True):
 
 
 @lru_cache(maxsize=2**14)  # each status asks for every office's, and few have changed
-def standing(checks: tuple[Check, ...], weights_from: int) -> Standing:
-    """Judges an office on the weights of that checkpoint, by its checks, oldest first."""
+def standing(checks: tuple[Check, ...], weights_from: int, is_in_vain: bool = False) -> Standing:
+    """Judges an office on the weights of that checkpoint, by its checks, oldest first.
+
+    `is_in_vain`: its last lesson gained nothing.
+    """
+    can_gain = not is_in_vain and all(each.passes < MOST_PASSES for each in checks)
     checks = tuple(each for each in checks if each.checkpoint <= weights_from)
     if not checks:
         return Standing()
     now = checks[-1]
-    wants_round = now.has_wrong and _can_gain(checks)
     right, wrong = now.taught.right, now.taught.wrong
+    wants_round = bool(wrong) and can_gain
     own = Standing.of(now.census or Census(right, wrong, not_asked=_uncounted(now.taught)))
     state: AnswerState
     if now.checkpoint < weights_from:
         state = "unchecked"
     elif wants_round:
-        state = "slipping" if _has_slipped(checks) else "learning"
+        state = "learning"
     elif wrong:
         state = "stuck"
     else:
@@ -186,49 +174,6 @@ def standing(checks: tuple[Check, ...], weights_from: int) -> Standing:
 
 def _uncounted(count: Count) -> int:
     return max(0, count.answers - count.right - count.wrong)
-
-
-def _can_gain(checks: Sequence[Check]) -> bool:
-    if checks[-1].passes >= MOST_PASSES or _keeps_slipping(checks):
-        return False
-    passes = (own for _, own in groupby(checks, lambda each: each.passes))
-    bests = [max(own, key=lambda each: (each.right, -each.taught.loss)) for own in passes]
-    gains = [each.passes for at, each in enumerate(bests) if _is_gain(each, bests[:at])]
-    patience = 1 if checks[-1].taught.is_dear else PATIENCE
-    return checks[-1].passes < max(1, *gains) + patience or _has_slipped(checks)
-
-
-def _is_gain(now: Check, earlier: Sequence[Check]) -> bool:
-    """Compares the best checks of its passes. To win back what others have undone is no gain."""
-    if not (earlier and now.has_wrong):
-        return True
-    mended = max(now.right - earlier[-1].right, earlier[-1].taught.wrong - now.taught.wrong)
-    if 2 * mended >= sqrt(max(1, min(now.taught.wrong, earlier[-1].taught.wrong))):
-        return True
-    if now.taught.is_dear:  # its loss falls as the model leans to its labels, at the others' cost
-        return False
-    # The loss falls before any answer comes right.
-    fall = SLOW_FALL if now.taught.has_far_to_go else QUICK_FALL
-    return now.taught.loss < fall * min(each.taught.loss for each in earlier[-PATIENCE:])
-
-
-def _has_slipped(checks: Sequence[Check]) -> bool:
-    """Tells whether the others' teaching has cost it answers since its own last pass."""
-    now = checks[-1]
-    best = max(each.taught.right for each in checks if each.passes == now.passes)
-    return best - now.taught.right > sqrt(best)
-
-
-def _keeps_slipping(checks: Sequence[Check]) -> bool:
-    """Tells whether it has slipped after several passes, and is left with no more each time.
-
-    Offices that contradict each other would otherwise take turns to undo each other's answers.
-    """
-    ends = {each.passes: at + 1 for at, each in enumerate(checks)}.values()
-    lows = [checks[end - 1].taught.right for end in ends if _has_slipped(checks[:end])]
-    if len(lows) <= PATIENCE or not _has_slipped(checks):
-        return False
-    return lows[-1] - lows[-2] <= sqrt(lows[-1])
 
 
 def has_gained(checks: Sequence[Check], since: int, weights_from: int) -> bool:
@@ -245,14 +190,13 @@ def has_gained(checks: Sequence[Check], since: int, weights_from: int) -> bool:
     return gained > sqrt(then.taught.wrong) and lost <= sqrt(then.unseen.right)
 
 
-def with_check(checks: Sequence[Check], new: Check, pinned: Container[int]) -> tuple[Check, ...]:
-    """Adds a check, and keeps each pass's best and last, and those of `pinned` checkpoints.
+def with_check(checks: Sequence[Check], new: Check, pinned: Collection[int]) -> tuple[Check, ...]:
+    """Adds a check, and keeps the one before it, and those that speak for `pinned` checkpoints.
 
     Those of other text go: they would call a model learnt that has an answer's old version.
     """
     alike = (each for each in checks if each.text == new.text)
     earlier = [each for each in alike if each.checkpoint < new.checkpoint]
-    best = {each.passes: each for each in sorted(earlier, key=lambda each: each.right)}
-    last = {each.passes: each for each in (*earlier, new)}
-    kept = {*best.values(), *last.values()}
-    return (*(each for each in earlier if each in kept or each.checkpoint in pinned), new)
+    starts = [each.checkpoint for each in earlier]
+    kept = {bisect_right(starts, number) - 1 for number in (*pinned, new.checkpoint)}
+    return (*(each for at, each in enumerate(earlier) if at in kept), new)

@@ -1,11 +1,12 @@
 """What each office has said of the checkpoints by its own counts, and which have said nothing."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Self
 
 from msgspec import field
 from msgspec.structs import replace
 
+from splitlap.protocol import round_gains
 from splitlap.protocol.answers import Check, Count, Standing, has_gained, standing, with_check
 from splitlap.protocol.marks import MarkBook, OfficeMarks
 from splitlap.protocol.ranking import Ranking
@@ -21,10 +22,34 @@ class CheckBook(Ranking, frozen=True):
     checks: dict[str, tuple[Check, ...]] = field(default_factory=dict)  # by each teacher of chats
     without_rounds: tuple[str, ...] = ()  # those of them that cannot teach their chats again
     ancestors: tuple[str, ...] = ()  # the offices that taught the job's starting model
+    lowest: int = 0  # the checkpoint that rounds must beat, if any: see `round_gains.py`
+
+    @property
+    def to_keep(self) -> set[int]:
+        return super().to_keep | ({self.lowest} if self.lowest else set())
+
+    @property
+    def _lowest_weights(self) -> int:
+        return self.row(self.lowest).same_as or self.lowest
+
+    def before_round(self, newest: Candidate, pupils: Iterable[str]) -> Self:
+        """Settles the lowest. A pupil that has not checked it could show no gain over it."""
+        lowest, weights = self._lowest_weights, newest.same_as or newest.number
+        can_compare = all(round_gains.check_of(self.checks.get(x, ()), lowest) for x in pupils)
+        if self.lowest and can_compare and not round_gains.gains(self.checks, lowest, weights):
+            return self
+        return replace(self.with_row(self.table.get(newest.number, newest)), lowest=newest.number)
+
+    def lower_than(self, weights_from: int) -> int | None:
+        """Returns the lowest, if rounds have left those weights with more wrong answers."""
+        is_worse = round_gains.is_worse(self.checks, self._lowest_weights, weights_from)
+        return self.lowest if self.lowest and is_worse else None
 
     def standings(self, weights_from: int) -> dict[str, Standing]:
         """Tells how far those weights have learnt the answers of each office that teaches chats."""
-        return {x: standing(own, weights_from) for x, own in self.checks.items()}
+        lowest, checks = self._lowest_weights, self.checks
+        in_vain = round_gains.taught_in_vain(checks, lowest) if lowest else set()
+        return {x: standing(own, weights_from, x in in_vain) for x, own in checks.items()}
 
     def mendable(self, weights_from: int) -> tuple[str, ...]:
         """Names those with most of their vouched answers wrong, if more teaching may mend that."""

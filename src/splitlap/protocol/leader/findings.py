@@ -5,7 +5,9 @@ from splitlap.protocol.answers import AnswerState
 from splitlap.protocol.evaluation import Candidate, History
 from splitlap.protocol.handover import Doubt, Handover
 from splitlap.protocol.lifecycle.state import UNSCORED
+from splitlap.text import first_few
 
+MOST_NAMED = 10  # offices, in one sentence
 WITHHELD = "Checkpoint {number} is not handed over"
 OR_APPROVE = "Or use `export --checkpoint {number}`, `evaluate` it, and `approve` it if it is good."
 REASONS: dict[Doubt, str] = {
@@ -53,30 +55,32 @@ def in_doubt(model: Handover, job: Job, has_ended: bool) -> str:
     """While a job runs, only a model that has got worse is news."""
     reasons = REASONS | {"worse": WORSE_THAN_AN_EXPORT} if job.model.start_from else REASONS
     return " ".join(
-        reasons[doubt].format(number=model.number, offices=", ".join(offices))
+        reasons[doubt].format(number=model.number, offices=first_few([*offices], MOST_NAMED))
         for doubt, offices in model.doubts.items()
         if has_ended or doubt in ("worse", "ruined", "recites")
     )
 
 
 def by_office(history: History, model: Candidate) -> str:
-    """Names every such office, however small it is and however many there are."""
+    """Counts every such office, however small it is, and names a few of each kind."""
     standings = history.standings(model.same_as or model.number)
     taught = {x: standings[x] for x in history.teachers(model) & standings.keys()}
     figures = {x: f"{x} ({own.in_figures})" for x, own in taught.items() if own.falls_short}
 
-    def in_state(*states: AnswerState) -> list[str]:
-        return [figures[x] for x in figures if taught[x].state in states]
+    def in_state(state: AnswerState) -> list[str]:
+        return [figures[x] for x in figures if taught[x].state == state]
 
     findings = {
         "Half or more of these offices' vouched answers are wrong": [
             figures[x] for x in figures if taught[x].is_mostly_wrong
         ],
         "More teaching might mend some answers of these": in_state("learning"),
-        NOT_MENDED: in_state("slipping", "stuck"),
+        NOT_MENDED: in_state("stuck"),
         NOT_REPEATED: in_state("free-form"),
         "These taught the model, and have not checked it": [*history.unchecked(model)],
     }
-    return " ".join(
-        f"{words}: {', '.join(sorted(offices))}." for words, offices in findings.items() if offices
-    )
+    lists = {words: sorted(offices) for words, offices in findings.items() if offices}
+    parts = [f"{words}: {first_few(offices, MOST_NAMED)}." for words, offices in lists.items()]
+    if any(len(offices) > MOST_NAMED for offices in lists.values()):
+        parts.append("`splitlap status --all` and the model's card list them all.")
+    return " ".join(parts)

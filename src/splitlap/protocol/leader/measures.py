@@ -72,6 +72,7 @@ class Measures:
         now: float,
         was_over: bool = False,
         start: Record | None = None,
+        is_current: bool = True,
     ) -> None:
         """Follows the live `batching` and `accounts`. The `start` may be later than `record`."""
         start = start or record
@@ -82,6 +83,8 @@ class Measures:
         self.started_at: float | None = None
         self.attendance = Attendance(job, record, was_over)
         self.rounds = record.history.rounds
+        # An office of release 0.5.0 fills its lessons with chats that it has not vouched for.
+        self.most_rounds = job.train.most_rounds if is_current else 0
         self._is_round = bool(self.rounds.pupils)  # this generation, which then has no other trips
         self.is_in_round = self._is_round  # until its work is saved
         self.owing_rounds: set[str] = set()  # absent offices for which the ending waits
@@ -261,7 +264,7 @@ class Measures:
     def may_repeat(self, office: str) -> bool:
         """Tells whether it may yet teach its chats again."""
         is_in_job = office in self.roster and not self.attendance.has_departed(office)
-        left = self.rounds.rounds_left(office, self.job.train.most_rounds)
+        left = self.rounds.rounds_left(office, self.most_rounds)
         return is_in_job and not self._is_spent and bool(left or self.rest_of_round(office))
 
     def rest_of_round(self, office: str) -> int:
@@ -304,6 +307,8 @@ class Measures:
         # Or an office could withhold everyone's model by claiming wrong answers, and leaving.
         awaited = filter(self.attendance.can_wait_for_idle, history.checks)
         barred = tuple(sorted(history.checks.keys() - filter(self.may_repeat, awaited)))
+        if not self._is_round and sum(len(x.saved) for x in accounts.values()) > self.record.saved:
+            history = replace(history, lowest=0)  # it lacks text that the main pass has added
         return replace(history, unbalanced=doubted, without_rounds=barred)
 
     def count_work(self) -> None:

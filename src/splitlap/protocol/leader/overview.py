@@ -180,7 +180,7 @@ def _notice(leader: Leader) -> str:
     gone = {name: len(each.rereads.withdrawn) for name, each in accounts}
     withdrawn = [f"{count} of {name}" for name, count in gone.items() if count]
     model = leader.handover
-    goes_back = model.number != measures.record.number
+    goes_back = model.number != measures.record.number and not model.stands_in
     parts = [
         _awaited_idle(leader),
         _rounds(leader),
@@ -202,6 +202,11 @@ def _shortfall(leader: Leader) -> str:
     history, last = leader.history, leader.measures.record.number
     weights = leader.measures.record.weights_from
     model = leader.handover.number
+    if leader.handover.stands_in:
+        return (
+            f"Later rounds left more answers wrong than checkpoint {model} has, so it is the one "
+            "that is handed over."
+        )
     best = model if model != last else 0
     is_by_few = history.heeds_doubt and history.judged < weights
     if model != last and (is_by_few or not model):
@@ -269,11 +274,11 @@ def _latecomers(leader: Leader) -> str:
     if not (leader.finished and model.latecomers):
         return ""
     lack = f"lacks far more of the answers or steps of {first_few(list(model.latecomers))}"
-    if model.number != leader.measures.record.number:
+    if model.number != leader.measures.record.number and not model.stands_in:
         return f"Checkpoint {model.number} {lack}."
     return (
         f"Other offices score checkpoint {history.best_checkpoint} better, by "
-        f"{max(history.rise, history.doubt):.2f}, but it {lack}. So the model is the last one. "
+        f"{max(history.rise, history.doubt):.2f}, but it {lack}. So the model is a later one. "
         "`export --checkpoint best` gives the other."
     )
 

@@ -2,7 +2,7 @@
 
 1. A round is a generation of its own. Its *pupils* each send a lesson of their chats, under new
    numbers, and nobody else trains. `round_crew.py` says at what pace.
-2. Its pupils are the offices that are here, and whose last check wants one: see `answers.py`.
+2. Its pupils are the offices that are here, and whose last check wants one: see `round_gains.py`.
    If one had no part in the last round, that round's pupils stay: only together do offices learn
    to tell like questions apart, and in turns they undo each other.
    Each round counts against the office's terms and `train.rounds`, whatever it then sends.
@@ -54,6 +54,7 @@ class Rounds:
         self._away_seconds = defaultdict[str, float](float)  # in this round
         self._idle_seconds, self._began_from = 0.0, measures.record.weights_from
         self._occasion = self._book.marks, False  # of the last check in the main pass
+        self._marks_reached = 0
         self._called: set[str] = set()
         self._interrupted: set[str] = set()  # pupils that make way for a latecomer
         for office, (reason, seconds, merged) in self._book.suspects.items():
@@ -159,8 +160,10 @@ class Rounds:
             checks = self._evaluator.history.checks
             lessons = {x: checks[x][-1].taught.lesson for x in self._called - rests.keys()}
             self._keep(self._book.calling(lessons, rests))
-        if self._called:
+        if self._called or self.wants_rest:  # even if it called nobody, or it would come again
             self._pass_marks()
+        if self._called:
+            self._evaluator.note_round(self._measures.record, self._called)
         if self._called and not self.pupils:
             self._keep(replace(self._book, began_at=self._measures.record.weights_from))
         self._keep(replace(self._book, suspects=self._suspects() if is_for_rounds else {}))
@@ -184,6 +187,12 @@ class Rounds:
     def wanting(self) -> set[str]:
         standings = self._evaluator.standings().items()
         return {x for x, own in standings if own.wants_round and self._measures.may_repeat(x)}
+
+    def hoping(self) -> set[str]:
+        """Names those for whom the job has a round. Their last offers may allow none, and be old."""
+        measures, standings = self._measures, self._evaluator.standings().items()
+        wanting = (x for x, own in standings if own.wants_round and x in measures.roster)
+        return {office for office in wanting if self._book.calls(office) < measures.most_rounds}
 
     def _unchecked(self) -> set[str]:
         """Names those who had right answers before the last round, and could mend a loss."""
@@ -233,11 +242,14 @@ class Rounds:
         return unlearnt | {x for x in able if not checks[x][-1].taught.has_long_lesson}
 
     def _rounds_left(self, office: str) -> int:
-        return self._book.rounds_left(office, self._measures.job.train.most_rounds)
+        return self._book.rounds_left(office, self._measures.most_rounds)
 
     def _marks(self) -> int:
-        has_lag = self._measures.job.train.lag_bound
-        return bisect_right(MARKS, self._measures.progress) if has_lag else 0
+        """Progress falls back when steps are rejected, but a mark stays reached."""
+        if self._measures.job.train.lag_bound:
+            reached = bisect_right(MARKS, self._measures.progress)
+            self._marks_reached = max(self._marks_reached, reached)
+        return self._marks_reached
 
     def _pass_marks(self) -> None:
         if self._marks() > self._book.marks:

@@ -1,0 +1,77 @@
+"""Rounds go on while they gain, and the job hands over the lowest that they reach."""
+
+import pytest
+
+from splitlap.protocol.evaluation import Candidate, History
+from splitlap.protocol.handover import hand_over
+from splitlap.protocol.marks import Marks, OfficeMarks, Totals
+
+
+def counted(wrong, nats):
+    marks = Marks(None, Totals(nats, 40, 0, 0, 1), Totals(40 - wrong, 40, 0, 0, 1), missed=wrong)
+    return OfficeMarks(answers=marks)
+
+
+def after(*rounds):
+    """Each has its pupils, and then each office's wrong answers and summed loss."""
+    history, passes = History(), dict.fromkeys("abc", 1)
+    for number, (pupils, counts) in enumerate(rounds, 1):
+        if pupils:
+            history = history.before_round(Candidate(number - 1), pupils)
+        passes |= {office: passes[office] + 1 for office in pupils}
+        history = history.with_checks(number, passes, {x: counted(*counts[x]) for x in counts})
+    return history
+
+
+def states(history):
+    newest = max(own[-1].checkpoint for own in history.checks.values())
+    return [own.state for own in history.standings(newest).values()]
+
+
+@pytest.mark.parametrize(
+    ("count", "state"),
+    [
+        ((0, 1), "learnt"),
+        ((36, 99), "learning"),  # the loss falls long before any answer is right
+        ((37, 99), "learning"),
+        ((30, 120), "learning"),
+        ((36, 100), "stuck"),
+        ((38, 120), "stuck"),
+    ],
+)
+def test_one_whole_round_that_gains_nothing_is_the_last(count, state):
+    assert states(after(("", {"a": (36, 100)}), ("a", {"a": count}))) == [state]
+
+
+def test_a_round_is_set_against_the_lowest_and_not_the_last():
+    start, swapped = {"a": (0, 1), "b": (5, 9)}, {"a": (5, 30), "b": (0, 1)}
+    rounds = [("", start), ("b", swapped), ("ab", {"a": (2, 6), "b": (3, 6)})]
+    assert states(after(*rounds[:2])) == ["learning", "learnt"]
+    assert states(after(*rounds)) == ["stuck", "stuck"]
+
+
+def test_answers_that_stay_right_neither_end_rounds_nor_prolong_them():
+    def beside(other, own):
+        return states(after(("", {"a": (0, 50), "b": (5, 9)}), ("b", {"a": other, "b": own})))[1]
+
+    assert (beside((0, 90), (5, 8)), beside((0, 1), (5, 9))) == ("learning", "stuck")
+
+
+def test_one_offices_claim_ends_no_rounds_of_several():
+    start = {"a": (9, 9), "b": (9, 9), "c": (0, 1)}
+    history = after(("", start), ("ab", {"a": (8, 8), "b": (8, 8), "c": (40, 1e9)}))
+    assert states(history) == ["learning"] * 3 and hand_over(history, Candidate(2)).number == 2
+
+
+def test_a_latecomer_is_not_held_to_rounds_that_it_never_saw():
+    both = {"a": (5, 9), "b": (40, 99)}
+    rounds = [("", {"a": (5, 9)}), ("a", both), ("b", both | {"b": (9, 30)})]
+    assert states(after(*rounds[:2])) == ["stuck", "learning"]
+    assert states(after(*rounds))[1] == "learning"
+
+
+@pytest.mark.parametrize(("last", "model"), [((9, 30), 2), ((5, 30), 3), ((6, 8), 3)])
+def test_the_lowest_is_kept_and_handed_over_if_the_last_has_more_wrong(last, model):
+    history = after(("", {"a": (36, 100)}), ("a", {"a": (5, 9)}), ("a", {"a": last}))
+    assert hand_over(history, Candidate(3)).number == model and 2 in history.to_keep
+    assert hand_over(history.among([3], Candidate(3)), Candidate(3)).number == 3
