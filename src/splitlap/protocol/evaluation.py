@@ -94,11 +94,12 @@ class History(CheckBook, frozen=True):
         return replace(self.with_row(self._joined(best)), best_checkpoint=best.number)
 
     def handing_over(self, number: int, last: Candidate) -> "History":
-        """Holds the best or the last, unless scoring is off and nothing could ever free it."""
+        """Holds the model, unless scoring is off and nothing could ever free it."""
         if not (number and self.points and self.batches):
             return self
-        history = self if number == self.best_checkpoint else self.with_row(self._joined(last))
-        history = history._holding(number if history is self else last.number)._pruned()
+        is_kept = number in (self.best_checkpoint, self.lowest)
+        history = self if is_kept else self.with_row(self._joined(last))
+        history = history._holding(number if is_kept else last.number)._pruned()
         doubters = self.doubters(number)
         if (
             not (doubters or self.has_only_forgotten(last.number))
@@ -112,6 +113,7 @@ class History(CheckBook, frozen=True):
         kept = {0, *kept}
         rival = self.rival if self.rival in kept else None
         history = replace(self, rival=rival, held=tuple(x for x in self.held if x in kept))
+        history = replace(history, lowest=self.lowest if self.lowest in kept else 0)
         if self.best_checkpoint not in kept:
             history = replace(history.with_best(start)._undoubted(), rise=0, latest_checkpoint=-1)
         return history._pruned()
@@ -257,7 +259,7 @@ class History(CheckBook, frozen=True):
         """Takes the history back to the best checkpoint, which is then scored again."""
         points = tuple(each for each in self.points if each.checkpoint <= self.best_checkpoint)
         rival = self.rival if (self.rival or 0) < self.best_checkpoint else None
-        history = replace(self, latest_checkpoint=-1, rise=0, rival=rival, rose_at=None)
+        history = replace(self, latest_checkpoint=-1, rise=0, rival=rival, rose_at=None, lowest=0)
         ratios = _ratios(self.best, points[-1].loss) if points else {}
         checks = {
             name: tuple(each for each in own if each.checkpoint <= self.best_checkpoint)

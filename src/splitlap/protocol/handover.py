@@ -5,7 +5,9 @@
 3. But the scores of offices that were there before cannot speak for a latecomer's text. So short of
    a ruin, the last one stays if the best would leave out an office that has no wish for that.
 4. Nor can a loss speak for answers. The last one also stays if it has answers that the best lacks.
-5. A model waits for the operator while there is any `Doubt` of it.
+5. But if rounds have left it with more wrong answers than the lowest, that one stands in for it,
+   with its doubts. They differ only by those rounds: see `round_gains.py`.
+6. A model waits for the operator while there is any `Doubt` of it.
 """
 
 from collections.abc import Collection, Mapping
@@ -43,6 +45,7 @@ class Handover(NamedTuple):
     is_unscored: bool = False
     is_unlearnt: bool = False
     doubts: Mapping[Doubt, Collection[str]] = {}  # with the offices that each is about
+    stands_in: bool = False  # by rule 5
 
     def at_ending(self) -> "Handover":
         return self._replace(is_doubted=self.is_doubted or self.is_unscored or self.is_unlearnt)
@@ -75,9 +78,13 @@ def hand_over(
     else:
         number = better
     doubts = _doubts(history, number, last, number == last.number != best.number and better == 0)
+    lowest = history.lower_than(weights) if number == last.number else None
+    if lowest and not history.mendable(history.row(lowest).same_as or lowest):
+        doubts.pop("unlearnt", None)
     is_doubted, is_unscored = bool(doubts.keys() - PASSING), "unscored" in doubts
     latecomers, is_unlearnt = tuple(sorted(late)), "unlearnt" in doubts
-    return Handover(number, is_doubted, is_ruin, latecomers, is_unscored, is_unlearnt, doubts)
+    model = Handover(number, is_doubted, is_ruin, latecomers, is_unscored, is_unlearnt, doubts)
+    return model._replace(number=lowest, stands_in=True) if lowest else model
 
 
 def _doubts(

@@ -133,7 +133,8 @@ class Evaluator:
 
     def _prune_marks(self) -> None:
         history = self.history
-        shown = 0, history.best_checkpoint, history.latest_checkpoint, history.gathered.checkpoint
+        models = history.best_checkpoint, history.lowest, history.latest_checkpoint
+        shown = 0, *models, history.gathered.checkpoint
         history = replace(history, recitals=recital.lasting(history.recital_counts))
         self.history = replace(history, marks=marks.only(history.marks, shown))
         self._scorecards.clear()
@@ -248,6 +249,9 @@ class Evaluator:
 
     def note_rounds(self, book: RoundBook) -> None:
         self.history = replace(self.history, rounds=book)
+
+    def note_round(self, newest: Record, pupils: Iterable[str]) -> None:
+        self.history = self.history.before_round(newest.candidate, pupils)
 
     def note_doubt(self, accounts: dict[str, Account], scored: int = -1) -> None:
         self.history = self.measures.with_doubt(self.history, accounts, scored)
@@ -538,6 +542,8 @@ class Evaluator:
         owed = [*self.history.lacking(scored, self._voters()).items()]
         if not self._order.last:  # `score_last` has asked for the base
             owed.append((0, self.history.off_curve(scored)))
+        elif lowest := self.history.lower_than(record.weights_from):  # the ending shows its scores
+            owed.append((lowest, scored.scores.keys() - self.history.row(lowest).scores.keys()))
         for kept, lacking in owed:
             lacking = {each for each in lacking if self._kept_tries[kept, each] < MOST_TRIES}
             if here := sorted(lacking & self._present()):
