@@ -189,7 +189,7 @@ class Rounds:
         return {x for x, own in standings if own.wants_round and self._measures.may_repeat(x)}
 
     def hoping(self) -> set[str]:
-        """Names those for whom the job has a round. Their last offers may allow none, and be old."""
+        """Names those for whom the job has a round. Their offers may be old, and allow none."""
         measures, standings = self._measures, self._evaluator.standings().items()
         wanting = (x for x, own in standings if own.wants_round and x in measures.roster)
         return {office for office in wanting if self._book.calls(office) < measures.most_rounds}
