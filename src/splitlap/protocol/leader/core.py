@@ -100,7 +100,9 @@ class Leader(Core):
         self.batching = Batching(servers, max_lag)
         self.placement = Placement(servers)
         accounts = self.directory.accounts
-        self.measures = Measures(job, record, self.batching, accounts, now, was_over, start)
+        self.measures = Measures(
+            job, record, self.batching, accounts, now, was_over, start, current
+        )
         self.broker = Broker(self.placement, self.batching, self.measures)
         self.cadence = Cadence(job.checkpoint, now, start.version, now, now)
         score_at = now + score_in_seconds
@@ -507,8 +509,14 @@ class Leader(Core):
     def _expected(self) -> set[str]:
         if self.rounds.pupils:
             return set(self.rounds.pupils)
-        awaited = (self.measures.unfinished | self.rounds.wanting()) & self.measures.remaining(())
+        awaited = (
+            self.measures.unfinished | self.rounds.wanting() | self._hoping()
+        ) & self.measures.remaining(())
         return ((awaited & self._gathered) or awaited) - self.directory.suspects.keys()
+
+    def _hoping(self) -> set[str]:
+        """A resume may be for the rounds that an office's terms now allow."""
+        return self.rounds.hoping() if self._is_resumed else set()
 
     def _keep_time_gathered(self, is_over: bool) -> None:
         """Commits it at growing gaps, or each restart of a server would begin the wait again."""
@@ -700,7 +708,7 @@ class Leader(Core):
         if self.now - self._began_at >= patience:
             return False
         away = self.measures.roster - self.directory.owners.keys() - self.directory.suspects.keys()
-        return bool(away and away - self.evaluator.owing_nothing())
+        return bool(away and (away - self.evaluator.owing_nothing() or away & self._hoping()))
 
     def _send_plan(self, admitting: bool, collecting: bool) -> None:
         gap, measures, now = PLAN_GAP_SECONDS * len(self.servers), self.measures, self.now
@@ -859,7 +867,8 @@ class Leader(Core):
         """Servers of release 0.4.0 count on none, and all must gather at the same merges."""
         if not (self.progress and self._upgraded):
             return 0
-        return int(self.version * (1 - self.progress) / self.progress)
+        versions = min(self.version, self.measures.trained / self._whole_batch)  # with no round's
+        return int(versions * (1 - self.progress) / self.progress)
 
     def _is_last_merge(self) -> bool:
         """Tells whether the job has had all the text that it will get."""
@@ -921,8 +930,8 @@ class Leader(Core):
         self.log("finish", ending=ending)
         goes_on = ending == "regroup" and not self._start_unscored
         wait = self.evaluator.seconds_to_spare(self.now) if goes_on else 0
-        last, number = self.measures.record, self.handover.number
-        scored = last.trained if number == last.number else number
+        last, model = self.measures.record, self.handover
+        scored = last.trained if model.number == last.number or model.stands_in else model.number
         self.evaluator.note_doubt(last.accounts, scored)
         self.rounds.finish(has_diverged=ending == "diverged")
         history = self.history

@@ -148,7 +148,7 @@ class Measures:
         return tokens / results if tokens else train.micro_batch * train.length
 
     @property
-    def _trained(self) -> int:
+    def trained(self) -> int:
         """Counts the main pass's micro-batches. A round spends only a limit."""
         if self._is_round:
             return self._saved_before
@@ -157,13 +157,13 @@ class Measures:
 
     @property
     def epochs_trained(self) -> float:
-        return self.job.train.epochs * self._trained / self._expected if self._expected else 0
+        return self.job.train.epochs * self.trained / self._expected if self._expected else 0
 
     @property
     def believed_left(self) -> float:
         """The most that the data plan's clock may show. It begins each generation at 1."""
         at_start = believed_left(*self._claims, self._saved_before)
-        return believed_left(*self._claims, self._trained) / at_start if at_start else 1
+        return believed_left(*self._claims, self.trained) / at_start if at_start else 1
 
     @property
     def progress(self) -> float:
