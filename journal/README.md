@@ -95,6 +95,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [A user's own data, models, optimizers and corrections](parts.md)
 - [The verdict, office by office](verdict-by-office.md)
 - [Rounds of answers](rounds.md)
+- [When rounds stop](when-rounds-stop.md)
 - [Anchors after a frozen first layer](anchors.md)
 - [Why an assistant half-learnt its offices' facts](steps-of-few-tokens.md)
 - [A merge's cover](merge-cover.md)

@@ -16,6 +16,7 @@ from splitlap.client.learner import Learner
 from splitlap.job import with_settings
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.layout import Learnt
+from splitlap.learning.preference import Rewards
 from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
@@ -183,6 +184,12 @@ def test_feedback_is_no_fixed_answer_and_has_its_own_score(tmp_path):
     assert marks.feedback.pairs + marks.feedback.good + marks.feedback.bad == (
         text.manifest.held_out.documents
     )
+
+
+def test_a_better_answer_that_has_only_gained_is_not_counted_as_preferred():
+    gains, likelihoods = torch.tensor([[1, -1, 1, -1], [-30, -3, -2, -9]]).float()
+    counts = Rewards(gains, gains.sign(), torch.ones(4, dtype=torch.bool), likelihoods).counts()
+    assert (counts.pairs, counts.pairs_gained, counts.pairs_right) == (2, 2, 1)
 
 
 def test_some_feedback_is_held_out_though_each_answer_is_short_and_its_own(tmp_path):

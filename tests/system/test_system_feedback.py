@@ -66,7 +66,7 @@ def test_feedback_is_learnt_beside_notes_and_shown_in_the_status(lab):
     assert log_odds(export, RASH) < log_odds(export, RASH, is_tuned=False) - 5
     assert log_odds(export, CAREFUL) > log_odds(export, CAREFUL, is_tuned=False)
     held_out = read_status(lab.out).scores.feedback
-    assert held_out.pairs_right == held_out.pairs > 0
+    assert held_out.pairs_gained == held_out.pairs > 0
     assert "pairs, better answer preferred" in summary.describe()
 
 
@@ -101,7 +101,7 @@ def test_the_reference_of_a_later_job_is_its_starting_adapter(lab):
 
     assert margin(first) > margin(lab.out / "model") > margin(first, False)
     held_out = read_status(lab.out).scores.feedback
-    assert held_out.pairs_right == held_out.pairs > 0
+    assert held_out.pairs_gained == held_out.pairs > held_out.pairs_right
 
 
 @pytest.mark.parametrize(

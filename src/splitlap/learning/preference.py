@@ -44,7 +44,7 @@ class RatedAnswers:
             return torch.zeros(count).index_add_(0, chats, values.float())
 
         signs, is_paired = by_chat(self.signs[at]).sign(), by_chat(self.is_paired[at]) > 0
-        return Rewards(by_chat(then - now).nan_to_num(0, 0, 0), signs, is_paired)
+        return Rewards(by_chat(then - now).nan_to_num(0, 0, 0), signs, is_paired, -by_chat(now))
 
 
 @dataclass(frozen=True)
@@ -54,11 +54,16 @@ class Rewards:
     nats: Tensor  # by which its answer is likelier than under the starting model
     signs: Tensor
     is_paired: Tensor
+    likelihoods: Tensor  # of its answer under the model itself, in nats
 
     @property
     def margins(self) -> Tensor:
-        """How far each has moved the right way. The two of a pair have one margin."""
-        own = self.signs * self.nats
+        """How far each has moved the right way."""
+        return self._signed(self.nats)
+
+    def _signed(self, nats: Tensor) -> Tensor:
+        """The two of a pair have one sum."""
+        own = self.signs * nats
         partners = own.roll(-1).where(self.signs > 0, own.roll(1))
         return own + partners.where(self.is_paired, 0)
 
@@ -70,8 +75,11 @@ class Rewards:
 
     def counts(self) -> Preferences:
         is_good, is_bad, is_right = self.signs > 0, self.signs < 0, self.margins > 0
-        kinds = is_good & self.is_paired, is_good & ~self.is_paired, is_bad & ~self.is_paired
-        return Preferences(*(int(x.sum()) for kind in kinds for x in (kind, kind & is_right)))
+        pairs, is_single = is_good & self.is_paired, ~self.is_paired
+        good, bad = is_good & is_single, is_bad & is_single
+        preferred = pairs & (self._signed(self.likelihoods) > 0)
+        kinds = pairs, preferred, good, good & is_right, bad, bad & is_right, pairs & is_right
+        return Preferences(*(int(each.sum()) for each in kinds))
 
 
 def are_bounded(weights: Weights, opens: Tensor) -> bool:

@@ -73,14 +73,15 @@ class TaughtScore(Struct, frozen=True, array_like=True):
 
 
 class Preferences(Struct, frozen=True, array_like=True):
-    """Counts untaught feedback, and that which the model has moved towards since the start."""
+    """Counts untaught feedback, and that which the model has learnt."""
 
     pairs: Tally = 0
-    pairs_right: Tally = 0  # the good answer has gained on the bad one
+    pairs_right: Tally = 0  # the good answer is likelier than the bad one
     good: Tally = 0
-    good_right: Tally = 0  # it is likelier
+    good_right: Tally = 0  # it is likelier than at the start
     bad: Tally = 0
     bad_right: Tally = 0  # it is less likely
+    pairs_gained: Tally = 0  # the good answer has gained on the bad one since the start
 
     def __add__(self, other: "Preferences") -> "Preferences":
         return Preferences(*map(sum, zip(astuple(self), astuple(other), strict=True)))
@@ -89,6 +90,7 @@ class Preferences(Struct, frozen=True, array_like=True):
         """Lists the kinds that it has: what is counted as right, that count, and the total."""
         every = (
             ("pairs, better answer preferred", self.pairs_right, self.pairs),
+            ("pairs, better answer gained", self.pairs_gained, self.pairs),
             ("good answers, made likelier", self.good_right, self.good),
             ("bad answers, made less likely", self.bad_right, self.bad),
         )

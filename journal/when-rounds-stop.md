@@ -1,0 +1,28 @@
+# When rounds stop
+
+## The problem
+
+[Rounds went on until they did harm.](bugs/rounds-went-on-until-they-did-harm.md) The rules that ended them had grown one for each case: a gain of half the root of the wrong answers, two speeds of falling loss, a patience that depended on the lesson's length, and two rules of slipping. Each looked at one office.
+
+## The rule
+
+The job remembers one checkpoint, the *lowest*. An office wants a round while a vouched answer is wrong, unless it has taught a whole lesson since the lowest and the newest weights do not beat that. The main pass clears it. `protocol/round_gains.py` has the comparison.
+
+These choices were made by working through cases, and have tests of the rule. They were not compared in training.
+
+| question | chosen | set aside, and why |
+|---|---|---|
+| What is summed? | The loss of each office that has a wrong answer. | That of all offices. The drift of 397 that stay right could outweigh three that were mended, and growing surer of right answers would count as a gain. Each office's relative change: one answer lost would cancel thirty won. |
+| Is the loss enough? | Fewer wrong answers are a gain too. | The loss is of a sample, and an answer beyond it can be mended with no trace there. The count alone stays at chance for the first passes. |
+| What stops one office's claim from ending all rounds? | A fall at more offices than have a rise is a gain. | A cap on each office's loss. One that hides no honest fall is still more than fifty offices gain in a late round. |
+| Whom does a round in vain stop? | Those that have had a lesson since the lowest. | Everyone. An office that such a round had undone would never get one, and [like questions come right only when taught together](lessons.md). |
+| What of a pupil that never checked the lowest? | The present weights become the lowest. | Comparing its older check. A shift would then be held to weights on which it had already been undone. |
+| When is the lowest handed over? | If the last has no gain, and more wrong answers. It is scored then, and takes over the last's doubts. | Whenever its loss is lower: the last has been checked by more offices, and for recital. Scoring after every round: a swing in the middle of the rounds could end the job as diverged. |
+
+## What it costs
+
+- One more checkpoint is kept, from a round until the main pass goes on. The history has one more field, `lowest`.
+- Noisy labels that are vouched for keep lowering their loss as they are learnt by heart. One long lesson in vain used to end those. They now go on to `train.rounds`, or the office's own bound.
+- One flat round ends an office's rounds. [A run of long numbers](verdict-by-office.md) once went 1.46, 1.22, 1.23 and 1.18, and would stop at the third.
+- An office that falsely claims to be undone can end the rounds of one other, as a real contradiction would. Both are named.
+- If the lowest is handed over and was not the newest when it was scored, the ending has its held-out loss, and no score of a test folder.
