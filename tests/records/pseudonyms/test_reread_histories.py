@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from test_rereading import EPOCHS, MARKS, Folder
 
 from splitlap.protocol.ledger import Account, place
+from splitlap.records.contents import Contents
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
 from splitlap.records.snapshot import SNAPSHOT, Snapshot
 from splitlap.records.snapshot_file import ACCEPTED, Writer
@@ -47,7 +48,7 @@ class History:
             patch.setattr("msgspec.msgpack.encode", lambda _: b"")  # it kept no contents
             writer = Writer(file)
             writer._write(rows)
-            writer.finish(replace(old.manifest, digest="0.1.0"), None)
+            writer.finish(replace(old.manifest, digest="0.1.0"), Contents())
         assert not Snapshot(path).manifest.contents
 
     def write(self, name, marks):
