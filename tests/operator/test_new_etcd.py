@@ -5,7 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from types import SimpleNamespace
@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from ports import reserved_address
 from test_deployment import launcher, site  # noqa: F401
 
-from splitlap.cli import init
+from splitlap.cli import etcd as etcd_options
 from splitlap.cli.main import main
 from splitlap.errors import UserError
 from splitlap.job import load_job
@@ -68,7 +68,7 @@ def test_a_cluster_is_made_and_a_machine_shut_out_with_no_openssl(site, monkeypa
     command = "init job.toml --out cluster --new-etcd --etcd "
     command += " ".join(f"https://{host}:22379" for host in hosts)
     with monkeypatch.context() as patch:
-        patch.setattr(init, "time", SimpleNamespace(monotonic=lambda: 0, sleep=give_up))
+        patch.setattr(etcd_options, "time", SimpleNamespace(monotonic=lambda: 0, sleep=give_up))
         assert main(command.split()) == 2 and "cut short" in capsys.readouterr().err
 
     def invite(name, *more):
@@ -279,3 +279,28 @@ def test_the_revocation_list_is_in_the_only_encoding_that_every_etcd_reads(tmp_p
     assert len(x509.load_der_x509_crl(listed.read_bytes())) == 0
     authority.revoke([serial(certificate)])
     assert len(x509.load_der_x509_crl(listed.read_bytes())) == 1
+
+
+def test_a_recovery_makes_the_files_for_an_etcd_at_new_addresses(site):
+    def with_new_etcd(command, hosts, cleanup):
+        urls = " ".join(f"https://{host}:22379" for host in hosts)
+        with ThreadPoolExecutor(1) as thread:
+            done = thread.submit(main, f"{command} --new-etcd --etcd {urls}".split())
+            files = [Path(f"cluster/etcd/members/{host}/member.pem") for host in hosts]
+            while not (done.done() or all(each.exists() for each in files)):
+                wait([done], timeout=0.1)
+            for at in range(len(hosts)):
+                start_member(cleanup, hosts, at)
+            assert done.result() == 0
+
+    hosts = list(loopback_hosts("abcdef").values())
+    with ExitStack() as lost:
+        with_new_etcd("init job.toml --out cluster", hosts[:3], lost)
+        site.run(f"invite cluster s0 --server {reserved_address()} --etcd-member=none")
+        Watch(open_server(Path("s0.invite")), Path("s0").absolute())._disk.shutdown()
+    for data in Path().glob("*.etcd"):
+        shutil.rmtree(data)
+    with ExitStack() as cleanup:
+        with_new_etcd("recover cluster --from s0", hosts[3:], cleanup)
+        cluster = Cluster.open(Path("cluster"))
+        assert hosts[3] in str(cluster.settings.endpoints) and EtcdAuthority.of(cluster)

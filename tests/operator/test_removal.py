@@ -243,3 +243,10 @@ def test_the_end_of_an_upgrade_finds_the_teachers_of_a_base_that_no_job_names(si
     assert "Job 2: started from a model that it taught" in capsys.readouterr().out
     assert "'leaver'" in refused(capsys, "export cluster --out x")
     assert "'leaver'" in refused(capsys, "submit cluster job.toml --set model.name=merged")
+
+
+def test_an_export_that_cannot_be_noted_is_not_handed_out(site, capsys):
+    first_job(site)
+    (site.cluster / "exports.jsonl").symlink_to("/dev/full")
+    assert "exports.jsonl" in refused(capsys, "export cluster --out unlisted --checkpoint last")
+    assert not [*site.folder.glob("unlisted/**/*.safetensors")]

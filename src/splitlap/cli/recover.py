@@ -4,7 +4,7 @@ import argparse
 from pathlib import Path
 
 from splitlap.cli.common import add_cluster_argument
-from splitlap.cli.etcd import add_etcd_arguments, etcd_settings
+from splitlap.cli.etcd import add_etcd_arguments, etcd_settings, new_etcd
 from splitlap.job import job_number
 from splitlap.operator.cluster import Cluster, reaching_registry
 from splitlap.operator.opening import cluster_folder
@@ -40,7 +40,9 @@ def _is_held(shared: Registry, commit: Commit) -> bool:
 
 def run(arguments: argparse.Namespace) -> int:
     moved_to = etcd_settings(arguments)
-    cluster = Cluster.open(cluster_folder(arguments.cluster), moved_to)
+    cluster = Cluster.open(folder := cluster_folder(arguments.cluster), moved_to)
+    if moved_to and arguments.new_etcd:
+        cluster = Cluster.open(folder, new_etcd(folder, moved_to))
     commit = recover(cluster, arguments.folders, arguments.checkpoint)
     if moved_to:
         cluster.keep_settings()

@@ -2,7 +2,7 @@
 
 import json
 import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -56,6 +56,7 @@ def export(
     unlearnt: dict[str, Standing] | None = None,
     earlier: tuple[str, ...] = (),
     recited: int = 0,
+    before_release: Callable[[Path], None] = lambda written: None,
 ) -> None:
     """A PEFT adapter, or a whole fp32 model if `merged` or the job trained in full.
 
@@ -105,6 +106,7 @@ def export(
                 _copy_base(folder, place.scratch / BASE_FOLDER)
             card = "MODEL_CARD.md" if place.is_users("README.md") else "README.md"
             write_card(facts, is_adapter, place.scratch / card)
+            before_release(place.scratch)
             place.replace(folder)
     except Exception as error:
         if not _is_of_disk(error):

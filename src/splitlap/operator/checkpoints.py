@@ -13,7 +13,6 @@ from splitlap.learning.model_files import base_folder, is_model
 from splitlap.operator.folders import Folders, is_server_folder, read_head
 from splitlap.operator.lineage import note_export, require_none_removed, taught_to
 from splitlap.operator.opening import (
-    cluster_folder,
     is_run,
     open_cluster,
     published,
@@ -145,6 +144,12 @@ def export_checkpoint(
     record = saved.record
     as_first = {name: x.digest for name, x in record.accounts.items() if not x.rereads.was_reread}
     splits = (split for name, split in record.history.splits.items() if name in as_first)
+
+    def note(written: Path) -> None:
+        if not (is_server_folder(folder) or is_run(folder)):
+            names = teachers(saved.job, commit, record)
+            note_export(folder, job_number(commit.job), record.number, out, names, written)
+
     export(
         base,
         saved.job,
@@ -162,12 +167,10 @@ def export_checkpoint(
         unlearnt=commit.unlearnt(record),
         earlier=tuple(sorted(inherited(saved.job, commit))),
         recited=(recited := commit.recited(record)),
+        before_release=note,
     )
     if recited:
         _log.warning(RECITES, counted(recited, "office"))
-    if not is_server_folder(folder):
-        names = teachers(saved.job, commit, record)
-        note_export(cluster_folder(folder), job_number(commit.job), record.number, out, names)
     return record.number
 
 

@@ -3,6 +3,7 @@
 The cluster's folder notes jobs and exports, since a registry that is restored forgets some.
 """
 
+import os
 import time
 from collections.abc import Collection
 from contextlib import suppress
@@ -14,6 +15,7 @@ import msgspec
 from splitlap.errors import UserError
 from splitlap.job import SHORT_DIGEST, UNNAMED, Job, Taught
 from splitlap.learning.model_files import weights_digest
+from splitlap.operator.cluster import writing
 from splitlap.protocol.ledger import ADDED_FROM, Account, Record, all_numbers
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.removal import among
@@ -39,7 +41,8 @@ class Submitted(msgspec.Struct, frozen=True):
 
 
 def note_job(cluster: Path, submitted: Submitted) -> None:
-    _note(cluster / JOBS_FILE, submitted)
+    with suppress(OSError):  # the registry has the job by now, so its command has succeeded
+        _note(cluster / JOBS_FILE, submitted)
 
 
 def noted_jobs(cluster: Path) -> list[Submitted]:
@@ -47,13 +50,14 @@ def noted_jobs(cluster: Path) -> list[Submitted]:
     return list({x.id: x for x in reversed(_noted(cluster / JOBS_FILE, Submitted))}.values())
 
 
-def note_export(cluster: Path, job: int, checkpoint: int, out: Path, teachers: set[str]) -> None:
-    """Whoever may only read the cluster's folder can still export."""
+def note_export(
+    cluster: Path, job: int, checkpoint: int, out: Path, teachers: set[str], written: Path
+) -> None:
+    """Notes an export that is `written`, and not yet in place. A removal knows it only by this."""
     shown = str(out.resolve()).encode(errors="backslashreplace").decode()
-    export = Export(
-        job, checkpoint, shown, time.time(), weights_digest(out), tuple(sorted(teachers))
-    )
-    _note(cluster / EXPORTS_FILE, export)
+    lineage = weights_digest(written), tuple(sorted(teachers))
+    with writing(path := cluster / EXPORTS_FILE):
+        _note(path, Export(job, checkpoint, shown, time.time(), *lineage))
 
 
 def noted_exports(cluster: Path) -> list[Export]:
@@ -61,8 +65,10 @@ def noted_exports(cluster: Path) -> list[Export]:
 
 
 def _note(path: Path, note: object) -> None:
-    with suppress(OSError), path.open("ab") as file:
+    with path.open("ab") as file:
         file.write(b"\n" + msgspec.json.encode(note))  # after a line that was cut short, too
+        file.flush()
+        os.fsync(file.fileno())
 
 
 def _noted(path: Path, kind: type[T]) -> list[T]:

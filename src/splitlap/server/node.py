@@ -430,10 +430,10 @@ class Node:
                 channel.send(m.Refused(m.REMOVAL_TOO_EARLY))
             case m.Leave(removes_text):
                 roster = self.watch.server.roster
+                self._channels.pop(channel, None)  # so that the answer is not cut off
                 if removes_text:  # first, since an office that has left cannot ask again
                     await asyncio.to_thread(roster.note_removal, name, "office")
                 await asyncio.to_thread(roster.leave, name)
-                self._channels.pop(channel, None)  # so that the answer is not cut off
                 left = m.REMOVAL_NOTED if removes_text else "this office has left the job."
                 channel.send(m.Refused(left))
 
