@@ -33,6 +33,7 @@ def test_servers_that_still_load_the_model_do_not_outnumber_a_leader(loading, le
     rules.still_loading(loading)
     for name in "bc":
         rules.joined(name, f.Join("model", True), 0)
+    rules.view = replace(rules.view, seen_at=30)
     assert (f.Prepare() in rules.poll(30)) == leads
 
 
