@@ -95,6 +95,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [A user's own data, models, optimizers and corrections](parts.md)
 - [The verdict, office by office](verdict-by-office.md)
 - [Rounds of answers](rounds.md)
+- [When rounds stop](when-rounds-stop.md)
 - [Anchors after a frozen first layer](anchors.md)
 - [Why an assistant half-learnt its offices' facts](steps-of-few-tokens.md)
 - [A merge's cover](merge-cover.md)
@@ -140,6 +141,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [Records under faults](records-under-faults.md)
 - [Deaths, pauses and slow servers at peak](failures-at-peak.md)
 - [Regrouping from memory](regrouping-from-memory.md)
+- [Whom a regrouping waits for](waiting-for-live-servers.md)
 - [The ledger: two sets, one session, one commit](ledger.md)
 - [Failover in the pure core, and the stalls that it removed](failover.md)
 - [A server's loss: roll everyone back, or carry on](server-loss.md)

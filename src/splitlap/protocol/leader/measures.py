@@ -72,6 +72,7 @@ class Measures:
         now: float,
         was_over: bool = False,
         start: Record | None = None,
+        is_current: bool = True,
     ) -> None:
         """Follows the live `batching` and `accounts`. The `start` may be later than `record`."""
         start = start or record
@@ -82,6 +83,8 @@ class Measures:
         self.started_at: float | None = None
         self.attendance = Attendance(job, record, was_over)
         self.rounds = record.history.rounds
+        # An office of release 0.5.0 fills its lessons with chats that it has not vouched for.
+        self.most_rounds = job.train.most_rounds if is_current else 0
         self._is_round = bool(self.rounds.pupils)  # this generation, which then has no other trips
         self.is_in_round = self._is_round  # until its work is saved
         self.owing_rounds: set[str] = set()  # absent offices for which the ending waits
@@ -145,7 +148,7 @@ class Measures:
         return tokens / results if tokens else train.micro_batch * train.length
 
     @property
-    def _trained(self) -> int:
+    def trained(self) -> int:
         """Counts the main pass's micro-batches. A round spends only a limit."""
         if self._is_round:
             return self._saved_before
@@ -154,13 +157,13 @@ class Measures:
 
     @property
     def epochs_trained(self) -> float:
-        return self.job.train.epochs * self._trained / self._expected if self._expected else 0
+        return self.job.train.epochs * self.trained / self._expected if self._expected else 0
 
     @property
     def believed_left(self) -> float:
         """The most that the data plan's clock may show. It begins each generation at 1."""
         at_start = believed_left(*self._claims, self._saved_before)
-        return believed_left(*self._claims, self._trained) / at_start if at_start else 1
+        return believed_left(*self._claims, self.trained) / at_start if at_start else 1
 
     @property
     def progress(self) -> float:
@@ -261,7 +264,7 @@ class Measures:
     def may_repeat(self, office: str) -> bool:
         """Tells whether it may yet teach its chats again."""
         is_in_job = office in self.roster and not self.attendance.has_departed(office)
-        left = self.rounds.rounds_left(office, self.job.train.most_rounds)
+        left = self.rounds.rounds_left(office, self.most_rounds)
         return is_in_job and not self._is_spent and bool(left or self.rest_of_round(office))
 
     def rest_of_round(self, office: str) -> int:
@@ -304,6 +307,8 @@ class Measures:
         # Or an office could withhold everyone's model by claiming wrong answers, and leaving.
         awaited = filter(self.attendance.can_wait_for_idle, history.checks)
         barred = tuple(sorted(history.checks.keys() - filter(self.may_repeat, awaited)))
+        if not self._is_round and sum(len(x.saved) for x in accounts.values()) > self.record.saved:
+            history = replace(history, lowest=0)  # it lacks text that the main pass has added
         return replace(history, unbalanced=doubted, without_rounds=barred)
 
     def count_work(self) -> None:
