@@ -395,3 +395,19 @@ No fault, limit, timing or seed changed. Each of these awaits its independent ch
 | test_statements, `studies/long_facts`, and the tests of fixed, reworded and free-form answers in test_chat_table, test_marking and test_lessons | Deleted with the guess that they tested. test_vouching replaces them, and the expected failure for short free-form answers. |
 | test_lone_answers, test_families | Back to 0.5.0's, with its rule for holding out. One patch follows the code. |
 | test_long_chats | It lists the taught chats, since the table now has the held-out ones too. |
+
+## With thin sums and shortened steps
+
+No fault, limit, timing or seed changed. Each of these awaits its independent check.
+
+| test or benchmark | change |
+|---|---|
+| test_system_survivors, test_system_membership | They no longer add a waiting sum to the weights before they count each micro-batch. The first also wants no sum in any checkpoint. |
+| test_system_own_cuts: A learns | It keeps its fault and its check of the weights. A now steps at every checkpoint, so the count of news without A moved to a new test that has few checkpoints. |
+| test_system_mathematics, and the tests that use its reference | The reference steps what waits at each logged checkpoint, and both sides draw a known noise. Those that had no entry now have `with_no_deadlines`. |
+| test_system_last_merge | Its first run stands for a cluster whose upgrade is not finished, since no other leaves a sum in a checkpoint. |
+| test_system_epochs: too little text | It wanted the notice that the offices' layers are untrained. It now wants them trained. |
+| test_locked_sums, test_system_locked_sums, and one test each of test_last_merge and test_enrolment | Deleted with the locks. test_thin_sums replaces them. |
+| test_salvage: deferred steps among the missed versions; test_lagged_steps: the whole rate in a flat direction | Deleted with deferral. test_owed_steps replaces them. |
+| test_waiting_merges | A job that ends must have A's gradients in its weights, at K = 0 too, and an old checkpoint's sum is stepped however thin. |
+| `simulator/member`, `benchmarks/record` | A round's client half is waived, and may not be merged. The record wants no sum in any checkpoint, and no lock. Its blackouts wait for a save, and no longer for a saved sum. An office's new learner forgets the last one's gradients, which ends the false alarm of seed 902. |

@@ -10,7 +10,7 @@ from simulator.deaths import simulate_deaths
 from simulator.referee import Violation
 from simulator.scenario import Fault, OfficeSpec, Scenario, make_job
 from simulator.world import World
-from splitlap.job import SPREAD_FOR_EACH_LAG, Train
+from splitlap.job import Train
 from splitlap.operator.audit import audit_events
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol import generation, salvage
@@ -384,23 +384,6 @@ def test_however_often_servers_die_the_moments_miss_at_most_one_version_in_eight
         start, seen = unsaved.record((1,), start), gathered
         assert 8 * (start.version - seen) <= max(start.version, versions if overstated else 0)
     assert 8 * seen >= 7 * start.version
-
-
-@pytest.mark.parametrize("life", [5, 30, 100])
-def test_the_deferred_steps_that_salvages_drop_count_among_the_missed_versions(life):
-    """A cut just before each death keeps the moments fresh, and not what was deferred since."""
-    train, start, dropped = Train(optimizer="soap", max_lag=2), Record(), 0
-    deferred, is_spent = 0, False  # versions' worth, by SOAP's own rule
-    while start.version < 3000:
-        rule = Gatherings(train, start, 4, is_spent=is_spent)
-        for count in range(1, life + 1):
-            keeping = rule.close(Close(1, 0, True, 1 if count == life - 1 else None))
-            deferred += 1 - deferred / (SPREAD_FOR_EACH_LAG * train.lag_bound)
-        if is_spent := not keeping.awaits_moments:
-            dropped, deferred = dropped + deferred, 0
-        start = Record(version=start.version + life, missed_versions=keeping.missed_versions)
-        assert 8 * dropped <= start.version
-    assert dropped
 
 
 @pytest.mark.parametrize(("versions", "most"), [(5000, 0), (200, 20)])

@@ -8,7 +8,7 @@ from splitlap.learning.layout import Layout
 from splitlap.learning.optimizer import BlockOptimizer, server_step
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.tier_messages import Close
-from splitlap.server.replica import Replica
+from splitlap.server.replica import Merging, Replica
 from splitlap.server.shared_block import PartialMerge, SharedBlock
 from splitlap.storage.contents import Contents
 
@@ -261,7 +261,6 @@ def test_a_merge_too_small_to_hide_its_words_waits_for_more_even_across_a_restar
     assert late.all() and torch.equal(late, together) and emptied.keys() == expected.keys()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="so small a change shows its words")
 def test_a_job_of_very_little_text_trains_the_shared_block():
     trips, job = 57, Job(model=Model(name="unused"), train=Train(sequence_length=512))
 
@@ -269,7 +268,7 @@ def test_a_job_of_very_little_text_trains_the_shared_block():
         replica = Replica(LAYOUT, job, collective, torch.zeros(LAYOUT.size), None, shared_width=128)
         for trip in range(trips):  # each has one short pair
             replica.accumulate(GRADIENTS[0, 0] / 1000, 5, 1, padding=0.95)
-            replica.step(batch=1, progress=trip / trips)
+            replica.step(1, trip / trips, merging=Merging(steps_all=trip == trips - 1))
         return replica.weights
 
     assert on_tier(1, work)[0].any()

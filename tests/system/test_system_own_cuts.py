@@ -80,5 +80,11 @@ def test_a_learns_above_the_first_layer_and_every_office_follows_its_news(deep):
     change = saved.layouts[0].views(saved.client - initial_weights(deep.model, job)[0])
     moved = [name for name, view in change.items() if view.abs().max() > 1e-3]
     assert moved == [name for name in change if name not in first_layers_a(saved.layouts[0])]
+
+
+def test_between_checkpoints_most_news_leave_a_out(deep):
+    deep.write_notes(offices=3, notes=14)
+    keys = "model.learns_a=true", "train.batch=8", "checkpoint.every_seconds=3600"
+    deep.complete(deep.job(*CUTS, *keys))
     news = [x["size"] for x in deep.events("client-2", "adopt") if not x["whole"]]
     assert news.count(min(news)) > 2 * news.count(max(news))

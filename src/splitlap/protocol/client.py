@@ -257,7 +257,7 @@ class Client(Core):
 
     def _take_result(self, seq: int, payload: bytes, merges: int) -> None:
         flight, bound = self.flights[seq], self.train.bound
-        if not payload:
+        if ledger.is_round(seq) and not payload:
             del self.flights[seq]
             self.emit(Forget(seq))
         elif not ledger.is_fresh(flight.version, self.version, bound):
