@@ -85,6 +85,6 @@ def test_a_learns_above_the_first_layer_and_every_office_follows_its_news(deep):
 def test_between_checkpoints_most_news_leave_a_out(deep):
     deep.write_notes(offices=3, notes=14)
     keys = "model.learns_a=true", "train.batch=8", "checkpoint.every_seconds=3600"
-    deep.complete(deep.job(*CUTS, *keys))
+    deep.complete(deep.job(*CUTS, *keys, "train.merge_every=1"))
     news = [x["size"] for x in deep.events("client-2", "adopt") if not x["whole"]]
     assert news.count(min(news)) > 2 * news.count(max(news))
