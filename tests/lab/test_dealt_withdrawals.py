@@ -9,7 +9,8 @@ import pytest
 
 from splitlap.job import Job, Local, Model
 from splitlap.lab.deal import prepare_offices
-from splitlap.records import dealt_files, excluded_later
+from splitlap.records import dealt_files
+from splitlap.records import watch as watching
 from splitlap.storage.files import write_file
 
 SECRET = "The tenant has agreed to settle the whole of the claim for a sum"
@@ -116,13 +117,13 @@ def test_a_client_sends_nothing_while_its_share_is_rewritten(data, monkeypatch):
     (data / "a.txt").write_text(SECRET)
     dealt(data)
     manifest = SimpleNamespace(contents=b"", report=SimpleNamespace(read=[dealt_files.SHARE]))
-    watch = excluded_later.ExclusionWatch(manifest, data.parent / "run/dealt/client-0", ())
+    watch = watching.ExclusionWatch(manifest, data.parent / "run/dealt/client-0", ())
     assert not watch.finds_any()
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
         patch.setattr(dealt_files, "_keep_only", Mock(side_effect=KeyboardInterrupt))
         dealt(data, "a.txt")
     clock = SimpleNamespace(monotonic=time.monotonic, sleep=lambda _: dealt(data, "a.txt"))
-    monkeypatch.setattr(excluded_later, "time", clock)
+    monkeypatch.setattr(watching, "time", clock)
     assert watch.finds_any()
 
 

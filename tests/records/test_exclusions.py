@@ -1,6 +1,7 @@
 """An excluded file is never opened, and one that is excluded later leaves the snapshot."""
 
 import errno
+import math
 import os
 import random
 import shutil
@@ -19,13 +20,14 @@ from splitlap.errors import UserError
 from splitlap.job import Job, Model, Train
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.records import excluded_later
-from splitlap.records.excluded_later import ExclusionWatch
+from splitlap.records import watch as watching
 from splitlap.records.exclusions import IGNORE_FILE, Exclusions
 from splitlap.records.folder import list_files
 from splitlap.records.pseudonyms.options import Privacy
 from splitlap.records.report import Report
 from splitlap.records.snapshot import Snapshot
 from splitlap.records.tokenising import Tokeniser
+from splitlap.records.watch import ExclusionWatch
 from splitlap.storage import lookout
 
 JOB = Job(Model("m"), train=Train(sequence_length=64))
@@ -210,12 +212,13 @@ def test_a_share_that_hangs_holds_up_no_look_at_the_rest(data, start, monkeypatc
             answers.wait()
         return real(path, **more)
 
-    def signature(path, real=excluded_later._signature):
+    def signature(path, real=excluded_later.signature):
         found = real(path)
         return (-1, *found[1:]) if len(found) > 1 and path.is_relative_to(hung) else found
 
-    monkeypatch.setattr(excluded_later, "_signature", signature)  # as if on its own device
-    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    monkeypatch.setattr(excluded_later, "signature", signature)
+    monkeypatch.setattr(watching, "signature", signature)  # as if on its own device
+    monkeypatch.setattr(watching, "REST_A_LOOK", 0)
     monkeypatch.setattr(lookout, "DOUBT_SECONDS", 0.01)
     monkeypatch.setattr(lookout, "HUNG_SECONDS", 0.3)
     watch, office = ExclusionWatch(start().manifest, data, ()), lookout.Lookout(data)
@@ -258,7 +261,7 @@ def test_a_check_shows_the_withdrawal_and_does_not_make_it(data, start):
     ],
 )
 def test_a_running_office_sees_each_way_of_excluding_a_file(data, start, monkeypatch, exclude):
-    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    monkeypatch.setattr(watching, "REST_A_LOOK", 0)
     write(data, {IGNORE_FILE: "SEALED", "Müller/c.txt": SHARED})
     watch = ExclusionWatch(start().manifest, data, ())
     (data / "a.txt").unlink()
@@ -278,11 +281,12 @@ def test_a_link_through_an_excluded_link_is_excluded(data):
 
 
 def test_a_running_office_follows_its_files_through_any_moves(tmp_path, start, monkeypatch):
-    def signature(path, real=excluded_later._signature):  # these steps outrun the kernel's clock
+    def signature(path, real=excluded_later.signature):  # these steps outrun the kernel's clock
         return (*real(path), *(sorted(os.listdir(path)) if path.is_dir() else ()))
 
-    monkeypatch.setattr(excluded_later, "_signature", signature)
-    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    monkeypatch.setattr(excluded_later, "signature", signature)
+    monkeypatch.setattr(watching, "signature", signature)
+    monkeypatch.setattr(watching, "REST_A_LOOK", 0)
     files = {f"f{n % 2}/g{n % 3}/{n}.txt": "Text." + " More." * n for n in range(8)}
     write(tmp_path / "data", {**files, IGNORE_FILE: "SEALED/", "SEALED/old/x.md": ""})
     manifest = start().manifest
@@ -306,7 +310,7 @@ def test_a_running_office_follows_its_files_through_any_moves(tmp_path, start, m
 
 
 def test_a_saved_or_deleted_file_costs_a_look_at_its_own_folder_alone(data, start, monkeypatch):
-    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    monkeypatch.setattr(watching, "REST_A_LOOK", 0)
     watch = ExclusionWatch(start().manifest, data, ())
     (data / "a.txt").unlink()
     assert not watch.finds_any()
@@ -318,15 +322,48 @@ def test_a_saved_or_deleted_file_costs_a_look_at_its_own_folder_alone(data, star
 
 def test_one_look_that_hangs_does_not_put_off_the_next(data, start):
     watch = ExclusionWatch(start().manifest, data, ())
-    with patch.object(excluded_later, "time") as clock:
-        clock.monotonic.side_effect = [0, 0, 1, 61, 62, 62]
+    with patch.object(watching, "time") as clock:
+        clock.monotonic.side_effect = [0, 0, 0, 1, 61, 62, 62]
         assert not (watch.finds_any() or watch.finds_any())
         (data / "SEALED" / IGNORE_FILE).write_text("*")
         assert watch.finds_any()
 
 
+@pytest.mark.parametrize("way", ["pattern", "move", "link", "two moves"])
+def test_a_tensors_own_files_are_looked_at_while_the_whole_folder_rests(data, start, way):
+    write(data, {"Müller/c.txt": SHARED, IGNORE_FILE: "SEALED/"})
+    manifest = start().manifest
+    watch, folder = ExclusionWatch(manifest, data, ()), data / "Müller"
+    every = range(1, len(manifest.read_contents().sources) + 1)
+    if way == "two moves":
+        folder = folder.rename(data / "Filed")
+    assert not watch.finds_any(every)
+    watch._rests_until = math.inf
+    assert not watch.finds_any(every)
+    watch._rests_until = math.inf
+    if way == "pattern":
+        write(folder, {IGNORE_FILE: "*"})
+    else:
+        folder.rename(data / "SEALED/Müller")
+    if way == "link":
+        folder.symlink_to("SEALED/Müller")
+    assert not watch.finds_any()
+    assert watch.finds_any(every)
+
+
+def test_a_deletion_has_only_its_own_folder_and_the_closed_ones_listed_again(data, start):
+    write(data, {f"m{n}/note.txt": f"Note {n}." for n in range(20)} | {IGNORE_FILE: "SEALED/"})
+    watch = ExclusionWatch(start().manifest, data, ())
+    assert not (watch.finds_any(None) or watch.finds_any(None))
+    sleep(TICK)
+    (data / "m7/note.txt").unlink()
+    with patch.object(os, "scandir", wraps=os.scandir) as scandir:
+        assert not watch.finds_any(None)
+    assert {call.args[0].name for call in scandir.call_args_list} == {"m7", "SEALED"}
+
+
 def test_a_running_office_is_told_of_an_exclusion_that_fails(data, start, caplog, monkeypatch):
-    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    monkeypatch.setattr(watching, "REST_A_LOOK", 0)
     watch = ExclusionWatch(start("Müller/").manifest, data, ["Müller/"])
     assert not (watch.finds_any() or caplog.text)
     (data / IGNORE_FILE).write_text("sealed/")
@@ -338,7 +375,7 @@ def test_a_running_office_is_told_of_an_exclusion_that_fails(data, start, caplog
 
 
 def test_a_move_by_copying_is_seen_among_links_that_loop(data, start, monkeypatch):
-    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    monkeypatch.setattr(watching, "REST_A_LOOK", 0)
     (data / "Müller/up").symlink_to("..")
     for time, name in enumerate(["a.txt", "Müller/c.txt"]):
         os.utime(data / name, (time, time))
@@ -364,7 +401,7 @@ def save(path, text):
 def test_a_file_is_withdrawn_that_is_edited_moved_and_excluded_in_any_order(
     data, start, monkeypatch, order, name
 ):
-    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    monkeypatch.setattr(watching, "REST_A_LOOK", 0)
     write(data, {"Müller/c.txt": SHARED, "Closed/.keep": ""})
     watch, path = ExclusionWatch(start().manifest, data, ()), data / "Müller/c.txt"
     sleep(TICK)
@@ -393,7 +430,7 @@ def test_a_file_is_not_withdrawn_for_an_excluded_one_that_only_shares_its_name(d
 def test_a_moved_file_is_withdrawn_though_a_stub_or_a_backup_is_left(
     data, start, monkeypatch, left
 ):
-    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    monkeypatch.setattr(watching, "REST_A_LOOK", 0)
     write(data, {"Müller/c.txt": SHARED})
     watch, path = ExclusionWatch(start("SEALED").manifest, data, ["SEALED"]), data / "Müller/c.txt"
     if is_backup := left != path.name:
@@ -420,7 +457,7 @@ def test_a_moved_file_is_withdrawn_though_a_larger_one_takes_its_place(data, sta
 def test_a_running_office_sees_a_move_though_a_larger_file_takes_its_place(
     data, start, monkeypatch, is_edited, name
 ):
-    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    monkeypatch.setattr(watching, "REST_A_LOOK", 0)
     write(data, {"Müller/c.txt": SHARED})
     watch, path = ExclusionWatch(start("SEALED").manifest, data, ["SEALED"]), data / "Müller/c.txt"
     (save(path, "Edited.") if is_edited else path).rename(data / "SEALED" / name)

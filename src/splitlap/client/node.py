@@ -292,6 +292,7 @@ class _Sessions:
                 self._on_trial = True
         self._office.take_new_parts()
         await self._office.catch_up()
+        await self._office.begin_watch()
 
     async def _session(self, channel: Channel) -> Ending | None:
         office = self._office

@@ -4,7 +4,7 @@ import asyncio
 import dataclasses
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from concurrent.futures import Executor
 from contextlib import suppress
 from functools import partial
@@ -40,7 +40,7 @@ from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.leader.directory import SUPERSEDED
-from splitlap.protocol.ledger import ROUND_EPOCHS, Account, place
+from splitlap.protocol.ledger import ROUND_EPOCHS, Account, is_round, place
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.rounds import SHORT_LESSON, Offer
 from splitlap.protocol.status import ClientLoad, Ending
@@ -137,11 +137,18 @@ class Office:
         if news:
             self.dialler.commentary.say(news, gap=IDLE_NEWS_SECONDS)
 
-    def _has_excluded_file(self) -> bool:
+    def _has_excluded_file(self, documents: Collection[int] | None = ()) -> bool:
         snapshot, patterns = self.learner.snapshot, self.dialler.options.privacy.exclude
         if not self._watched or self._watched[0] is not snapshot:
             self._watched = snapshot, ExclusionWatch(snapshot.manifest, self._data, patterns)
-        return self._watched[1].finds_any()
+        return self._watched[1].finds_any(documents)
+
+    async def begin_watch(self) -> None:
+        """Takes the first look at the folder, which is long, while the office holds no credit."""
+        if not self._watched or self._watched[0] is not self.learner.snapshot:
+            look = partial(self._exclusions.ask, self._has_excluded_file)
+            with suppress(UserError, OSError):  # the look before the first tensor tells of it
+                await asyncio.wrap_future(self.compute.submit(look))
 
     def _is_settling(self) -> bool:
         return bool(self._watched and self._watched[1].is_settling)
@@ -420,7 +427,7 @@ class Office:
                         tell_score(self._evaluation, message)
                     on_flushed = self._trace(each, (began, time.time()))
                     if message is not None:
-                        self._require_none_excluded()
+                        self._require_none_excluded(message)
                         self._loop.call_soon_threadsafe(send, message, on_flushed)
         except Exception as error:
             self._failure = error
@@ -428,9 +435,15 @@ class Office:
             self._loop.call_soon_threadsafe(channel.close, f"the office {why}")
 
     @blaming("files")
-    def _require_none_excluded(self) -> None:
-        if self._exclusions.ask(self._has_excluded_file) or (
-            self._test_exclusions and self._test_exclusions.ask(self.learner.test.has_excluded_file)
+    def _require_none_excluded(self, message: m.Message) -> None:
+        snapshot, documents = self.learner.snapshot, None
+        if isinstance(message, m.Activation | m.Gradient) and not is_round(message.seq):
+            documents = set(snapshot.owners(*place(snapshot.per_epoch, message.seq)).flat)
+        elif isinstance(message, m.Contribution | m.Score):
+            documents = set()
+        of_tests = partial(self.learner.test.has_excluded_file, documents is None)
+        if self._exclusions.ask(partial(self._has_excluded_file, documents)) or (
+            self._test_exclusions and self._test_exclusions.ask(of_tests)
         ):
             raise FilesExcluded
 

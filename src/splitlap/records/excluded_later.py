@@ -14,14 +14,11 @@ So a wrong doubt costs only text that has left the kept files anyway.
 import logging
 import os
 import time
-from collections import defaultdict, deque
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
-from contextlib import suppress
-from functools import partial
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any
 
-from splitlap.errors import UserError
 from splitlap.host import birth, stat
 from splitlap.records.contents import Contents, Listing, Withdrawal, stamp_of
 from splitlap.records.exclusions import IGNORE_FILE, Exclusions
@@ -29,30 +26,27 @@ from splitlap.records.folder import list_files
 from splitlap.records.formats.readers import reader
 from splitlap.records.kept_files import KeptFiles, quoters
 from splitlap.records.presence import Files, Look, path_of, size_and_time
-from splitlap.records.report import PLACES_NAMED, Report, some
+from splitlap.records.report import Report, some
 from splitlap.records.saves import SAVE_SECONDS, was_moved, was_saved_with
 from splitlap.records.snapshot_file import Manifest
 from splitlap.records.tree import Seen, Tree
-from splitlap.storage.lookout import Lookout
 from splitlap.text import printable
 
-QUICK_SECONDS = 0.005  # a look at every folder that is this quick is made before each trip
-REST_A_LOOK = 50  # a slower one takes a fiftieth of the time
+REST_A_LOOK = 50  # looks at the whole folder take a fiftieth of the time
 HOLD_FILE = ".splitlap-dealing"  # in the folder of a run's client, while the run may rewrite it
 DEALT_AGAIN = ".splitlap-dealt-again"  # likewise, once the run has put text there in a new shape
-HOLD_SECONDS = 0.05
 UNTRACED = "Gone from the folder, and still trained on: %s. To withdraw that, give --reread."
 
 MAIL = {reader(f"a.{suffix}") for suffix in ("eml", "mbox", "msg")}
 
-Signature = tuple[int, ...]
+Signature = tuple[Any, ...]
 
 _log = logging.getLogger(__name__)
 
 
 def excluded_among(files: Files, data: Path, patterns: Sequence[str]) -> set[str]:
     """Finds those that a pattern names, or a closed file may be. For files of unknown lines."""
-    search = _Search(files, Listing(), data, patterns)
+    search = Search(files, Listing(), data, patterns)
     search.follow(dict(search.seen))
     return search.named | search.alike() | search.untraced()
 
@@ -61,7 +55,7 @@ def withdrawal(
     manifest: Manifest, data: Path, patterns: Sequence[str], before_reread: bool
 ) -> Withdrawal | None:
     """A reread settles each doubt itself, except those of files that are out of its sight."""
-    search = _search_of(manifest, data, patterns)
+    search = search_of(manifest, data, patterns)
     search.follow(dict(search.seen))
     found = search.judge(search.named | search.left_unseen()) if before_reread else search.settle()
     if found and os.path.exists(search.top / DEALT_AGAIN):
@@ -83,7 +77,7 @@ def follower(
 
     It calls `on_doubt` before it settles a new one, and before it returns a withdrawal.
     """
-    search = _Search({x: listing.files.get(x) for x in listing.held}, listing, data, ())
+    search = Search({x: listing.files.get(x) for x in listing.held}, listing, data, ())
     search.told, settled = set(listing.held), set[str]()
 
     def look() -> Withdrawal | None:
@@ -99,87 +93,15 @@ def follower(
     return look
 
 
-class Share(NamedTuple):
-    device: int
-    lookout: Lookout
-
-
-class ExclusionWatch:
-    """Tells whether text has been excluded, cheaply enough to be asked before every tensor."""
-
-    def __init__(
-        self, manifest: Manifest, data: Path, patterns: Sequence[str], may_idle: Sequence[str] = ()
-    ) -> None:
-        """`may_idle` has the patterns that are not named if they exclude nothing here."""
-        self._may_idle, self._has_lines = may_idle, bool(manifest.contents)
-        self._search = _search_of(manifest, data, patterns)
-        self._likely = {self._search.top / IGNORE_FILE}  # and the ignore files that exist
-        self._rests_until = self._last_spent = 0.0
-        self._shares: dict[Path, Share] = {}  # of each path on another device than the folder's
-        self.is_settling = False  # some text is in doubt, and must not be sent meanwhile
-
-    def finds_any(self) -> bool:
-        while os.path.exists(self._search.top / HOLD_FILE):
-            time.sleep(HOLD_SECONDS)
-        began, search = time.monotonic(), self._search
-        is_whole = began >= self._rests_until
-        paths = search.seen if is_whole else self._likely
-        changed = {x: now for x, now in self._look_at(paths).items() if now != search.seen[x]}
-        if is_whole:
-            spent = time.monotonic() - began
-            usual, self._last_spent = min(spent, self._last_spent), spent  # one may have hung
-            self._rests_until = began + (REST_A_LOOK * usual if usual > QUICK_SECONDS else 0)
-        if changed and self._excludes(changed):
-            return True
-        search.seen |= changed
-        if changed:
-            self._find_shares()
-        ignore_files = {x: len(now) > 1 for x, now in changed.items() if x.name == IGNORE_FILE}
-        self._likely |= {x for x, exists in ignore_files.items() if exists}
-        if any(exists or search.patterns for exists in ignore_files.values()):
-            _name_idle_patterns(search.data, search.patterns, self._may_idle)
-        return False
-
-    def _look_at(self, paths: Iterable[Path]) -> dict[Path, Signature]:
-        """Leaves out those on a share that hangs, so that the rest are still watched."""
-        by_share: dict[Share | None, list[Path]] = defaultdict(list)
-        for path in paths:
-            by_share[self._shares.get(path)].append(path)
-        found = _signatures(by_share.pop(None, []))
-        for share, own in by_share.items():
-            assert share is not None
-            found |= share.lookout.ask(partial(_signatures, own)) or {}
-        return found
-
-    def _find_shares(self) -> None:
-        seen, known = self._search.seen, {each.device: each for each in self._shares.values()}
-        devices = {x: now[0] for x, now in seen.items() if len(now) > 1 and x.name != IGNORE_FILE}
-        self._shares = {}
-        for folder, device in sorted(devices.items()):
-            if device != devices.get(self._search.top):
-                share = known.setdefault(device, Share(device, Lookout(folder)))
-                self._shares |= {folder: share, folder / IGNORE_FILE: share}
-
-    def _excludes(self, changed: Collection[Path]) -> bool:
-        (search := self._search).follow(changed)
-        if search.named or not self._has_lines:
-            return bool(search.named)
-        self.is_settling = bool(search.doubted())
-        try:
-            return search.settle() is not None
-        finally:
-            self.is_settling = False
-
-
-def _search_of(manifest: Manifest, data: Path, patterns: Sequence[str]) -> "_Search":
+def search_of(manifest: Manifest, data: Path, patterns: Sequence[str]) -> "Search":
     if not manifest.contents:
-        return _Search(dict.fromkeys(manifest.report.read), Listing(), data, patterns)
+        return Search(dict.fromkeys(manifest.report.read), Listing(), data, patterns)
     listing = manifest.read_listing()
     files = dict.fromkeys(listing.unread) | {x: listing.files.get(x) for x in listing.held}
-    return _Search(files, listing, data, patterns, manifest.read_contents)
+    return Search(files, listing, data, patterns, manifest.read_contents)
 
 
-class _Search:
+class Search:
     """Follows a listing's files through the changes to a folder."""
 
     def __init__(
@@ -208,10 +130,12 @@ class _Search:
         self.seen |= {x: () for x in folders if x.is_relative_to(self.top)}
         self.named, self._gone, self._unseen = set[str](), set[str](), set[str]()
         self.altered: dict[str, tuple[int, int]] = {}  # the size and time now in each one's place
+        self.placed: dict[Path, Signature] = {}  # each file's, when it was last followed
+        self._with_closed = set[Path]()  # the folders of closed files that have not changed
         self.told = set[str]()  # of the deleted ones
         self._tree = Tree(data, self._is_new)  # which is listed once a file has left its place
 
-    def follow(self, changed: Collection[Path]) -> None:
+    def follow(self, changed: Collection[Path], lists_all: bool = False) -> None:
         """Looks again at the files that changes at these folders and ignore files may concern."""
         exclusions = Exclusions(self.data, self.patterns, to_read=False)
         is_broad = any(x.name == IGNORE_FILE for x in changed)
@@ -220,6 +144,7 @@ class _Search:
         folders = [*map(str, changed), *(x for x in self._by_folder if x.startswith(inside))]
         near = (name for x in folders for name in self._by_folder.get(x, ()))
         names = set(self._paths if is_broad else near)
+        self.placed |= {self._paths[name]: placement(self._paths[name]) for name in names}
         self.named = self.named - names | {x for x in names if exclusions.excludes(self._paths[x])}
         stamps = {name: size_and_time(self._paths[name]) for name in names}
         look = Look(self.data, self._files, self._listing.mounts)
@@ -227,13 +152,20 @@ class _Search:
         gone = {x for x in absent if not (look.hider(x) or os.path.exists(self._paths[x]))}
         self.altered = {name: now for name, now in self.altered.items() if name not in names}
         self.altered |= {k: x for k, x in stamps.items() if x and x != self._stamps.get(k, x)}
-        listed = self._tree.folders
-        if is_broad or gone - self._gone:  # a file can get a new time with no folder changing
+        listed, stale = self._tree.folders, set(changed)
+        if is_broad:
             listed.clear()
+        elif gone - self._gone:  # it may have been written over a closed one, in place
+            stale.update(self._with_closed, (x.parent for x, _ in self._tree.files(closed=True)))
         self._gone, self._unseen = self._gone - names | gone, self._unseen - names | absent - gone
-        if self.named or self._gone or self._unseen or self.altered or listed:
-            stale = listed.keys() & changed if listed else {self.top}
+        if self.named or self._gone or self._unseen or self.altered or listed or lists_all:
+            stale = listed.keys() & stale if listed else {self.top}
             self._tree.update(stale, exclusions, self._watch)
+
+    def homes(self, name: str) -> list[Path]:
+        """Lists a file's own place, and those in the open to which it may have moved."""
+        has_left = name in self._gone or name in self.altered
+        return [self._paths[name], *(self._tree.alike(self._stamps.get(name)) if has_left else ())]
 
     def alike(self) -> set[str]:
         """Finds the absent files that a new closed one is like, in size and time or in name."""
@@ -248,6 +180,8 @@ class _Search:
 
         A size and time show that, with the name too if some file in sight had the same.
         """
+        if not self._unseen:
+            return set()
         new = {(path.name, x.stamp) for path, x in self._newly_closed().items()}
         others = {x for name, x in self._stamps.items() if name not in self._unseen}
         stamps = {x for _, x in new} - others - self._listing.excluded
@@ -319,7 +253,7 @@ class _Search:
     def _supplanted(self) -> Iterator[str]:
         """Yields the changed files that may lie in a closed place, with another in their own."""
         tree, marks = self._tree, self._listing.marks
-        kept = {seen.inode for _, seen in tree.files(closed=False)}
+        kept = {seen.inode for seen in tree.open_files()} if self.altered else set()
         new = {path: x.stamp for path, x in self._newly_closed().items() if x.inode not in kept}
         stamps = {(reader(path.name), stamp) for path, stamp in new.items()}
         edited = [path for path, stamp in new.items() if stamp not in self._known]
@@ -359,17 +293,20 @@ class _Search:
         }
 
     def _is_new(self, path: str, stamp: tuple[int, int], version: bytes) -> bool:
-        return self._in_place.get(path) != stamp and version not in (self._listing.marks or ())
+        if version in (self._listing.marks or ()):
+            self._with_closed.add(Path(path).parent)
+            return False
+        return self._in_place.get(path) != stamp
 
     def _name_of(self, path: Path) -> str:
         return printable(path.relative_to(self.top).as_posix())
 
     def _watch(self, folder: Path) -> None:
         for path in {folder, folder / IGNORE_FILE}.difference(self.seen):
-            self.seen[path] = _signature(path)
+            self.seen[path] = signature(path)
 
     def _deleted(self) -> set[str]:
-        moved = {seen.stamp for _, seen in self._tree.files(closed=False)}
+        moved = {seen.stamp for seen in self._tree.open_files()} if self._gone else set()
         return {x for x in self._gone if self._stamps.get(x) not in moved}
 
     def _name_deleted(self) -> None:
@@ -380,20 +317,12 @@ class _Search:
             _log.warning(UNTRACED, some(deleted))
 
 
-def _name_idle_patterns(data: Path, patterns: Sequence[str], may_idle: Sequence[str]) -> None:
-    report = Report()
-    with suppress(UserError):
-        deque(list_files(data, report, None, patterns), maxlen=0)
-    if idle := [each for each in report.idle_patterns if each not in may_idle]:
-        named = ("..., " if len(idle) > PLACES_NAMED else "") + ", ".join(idle[-PLACES_NAMED:])
-        _log.warning("Patterns that exclude nothing (case counts): %s", named)
+def placement(path: Path) -> Signature:
+    """Changes if a file is written, or if it or one of its folders is moved behind a link."""
+    return *(size_and_time(path) or ()), os.path.realpath(path)
 
 
-def _signatures(paths: list[Path]) -> dict[Path, Signature]:
-    return {path: _signature(path) for path in paths}
-
-
-def _signature(path: Path) -> Signature:
+def signature(path: Path) -> Signature:
     try:
         seen = stat(path)
     except OSError as error:

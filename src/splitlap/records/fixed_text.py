@@ -19,13 +19,13 @@ from numpy.typing import NDArray
 from splitlap.errors import UserError
 from splitlap.job import Job, Model, Train
 from splitlap.records.batches import Batch, Feedback, Snapshot
-from splitlap.records.excluded_later import ExclusionWatch
 from splitlap.records.packing import Indices
 from splitlap.records.pseudonyms.options import Privacy
 from splitlap.records.reading import privacy_mark
 from splitlap.records.report import some
 from splitlap.records.snapshot import Options, open_snapshot
 from splitlap.records.snapshot_file import SNAPSHOT
+from splitlap.records.watch import ExclusionWatch
 from splitlap.records.withheld import withheld
 from splitlap.storage.files import is_away
 from splitlap.text import counted, printable
@@ -86,8 +86,8 @@ class FixedText:
             return other_batch(self.snapshot, index - self.snapshot.held_out)
         return held_out_feedback(self.snapshot, index - self._plain)
 
-    def has_excluded_file(self) -> bool:
-        return bool(self._watch and self._watch().finds_any())
+    def has_excluded_file(self, is_scored: bool = True) -> bool:
+        return bool(self._watch and self._watch().finds_any(None if is_scored else ()))
 
     def copies_in(self, data: Snapshot) -> str:
         """Names the files to learn that hold whole test documents, or teach a test's exchange."""

@@ -43,6 +43,13 @@ class Tree:
         for folder, files in self.folders.items():
             yield from ((folder / name, x) for name, x in files.items() if x.is_closed == closed)
 
+    def open_files(self) -> Iterator[Seen]:
+        return (x for files in self.folders.values() for x in files.values() if not x.is_closed)
+
+    def alike(self, stamp: tuple[int, int] | None) -> list[Path]:
+        every = self.folders.items()
+        return [at / name for at, files in every for name, x in files.items() if x.stamp == stamp]
+
     def mark(self, path: Path | str, *facts: object) -> bytes:
         """Digests a place in the folder, with what is to be remembered of it."""
         place = str(path).removeprefix(str(self.top))

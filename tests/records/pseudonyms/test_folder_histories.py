@@ -25,10 +25,10 @@ from splitlap.operator.lineage import taught_to
 from splitlap.protocol.ledger import Record, place
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import excluded_later, reading
-from splitlap.records.excluded_later import ExclusionWatch
 from splitlap.records.snapshot import Rest
 from splitlap.records.snapshot_file import Writer
 from splitlap.records.tokenising import NO_LOSS
+from splitlap.records.watch import ExclusionWatch
 from splitlap.storage.jobs import job_folder
 
 LINE = "We told the court that matter <{} {} {}> is put off until the spring."
