@@ -22,7 +22,7 @@ from splitlap.records.document import (
 from splitlap.records.formats import readers
 from splitlap.records.formats.chat_file import RATED_BAD, REJECTED, UNREAD
 from splitlap.records.front_ends import NOT_THE_JSON, as_row
-from splitlap.records.layouts import BAD_ANSWER, MARKED_OFF, NO_FILE, from_fields
+from splitlap.records.layouts import BAD_ANSWER, MARKED_OFF, NO_FILE, PARTLY_MARKED, from_fields
 from splitlap.records.ratings import UNCLEAR
 
 WRONG, RIGHT, LEASE = "You have 90 days.", "You have 21 days.", "Notice must be given in writing."
@@ -249,6 +249,11 @@ def test_a_message_is_learnt_only_if_its_rating_allows():
 def test_a_masked_message_is_read_but_not_learnt(mask):
     row = {"messages": [ASKED, said(WRONG, **mask), ASKED, said(RIGHT)]}
     assert read(row) == ([RIGHT], [], [])
+
+
+def test_a_prompt_that_begins_its_answer_is_not_taught_as_two_turns():
+    row = {"prompt": [ASKED, said("You have")], "completion": [said(" 21 days.")]}
+    assert read(row)[:2] == ([], [PARTLY_MARKED])
 
 
 def test_a_rating_on_a_question_holds_its_row_back():

@@ -186,6 +186,23 @@ async def test_an_office_whose_strands_are_refused_keeps_to_one_connection(monke
 
 
 @on_both_loops
+async def test_an_office_that_reaches_a_limit_of_connections_leaves_some_free():
+    async with pair(silence=300) as (near, far):
+        near.limit = far.limit = 2**24
+        braid, turns = near._stream.transport, iter(range(MOST_STRANDS))
+
+        async def limited(real=braid._open_strand):
+            if next(turns) >= 8:
+                raise ChannelClosed("the proxy refused")
+            return await real()
+
+        braid._open_strand = limited
+        await near.prepare_for_timing(1)
+        await carry(near, far)
+        assert len(braid._strands) == 4
+
+
+@on_both_loops
 async def test_a_strand_joins_only_an_open_connection_of_its_own_office():
     async def call(credentials, headers):
         return (await connect._call(address, credentials, 300, None, 1e9, "/", headers))[0]

@@ -24,9 +24,10 @@ from splitlap.client.enrol import (
 )
 from splitlap.client.fetcher import Fetcher
 from splitlap.client.hours import Hours
-from splitlap.client.news import Announced, Unreachable, tell
+from splitlap.client.news import Announced, tell
 from splitlap.client.policy import Policy
 from splitlap.client.release import note_release, note_trial, upgrade_advice
+from splitlap.client.state import Kind, State
 from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB
 from splitlap.protocol import messages as m
@@ -115,6 +116,7 @@ class Dialler:
         self.name = credentials.identity.name
         self.home = servers[0]  # tried first after a good session, so that the spread is kept
         self.address = self.home
+        self.state = State("connecting")
         self.commentary = Commentary()
         self.joined: str | None = None  # the job
         self.first_job: str | None = None  # that this process has heard of
@@ -164,6 +166,12 @@ class Dialler:
         self.home = address
         self._untried = [self.address, address]
 
+    def be(self, kind: Kind, reason: str = "") -> None:
+        """Each wait says so here."""
+        if self.state != (new := self.state.then(State(kind, reason))):
+            self.state = new
+            tell(new)
+
     def hang_up(self) -> None:
         """Closes what `connect` last returned."""
         if self._channel:
@@ -183,6 +191,8 @@ class Dialler:
                 self._asker = asyncio.create_task(self._keep_asking(channel))
                 if settings.is_current:
                     tell(Announced(settings))
+                if self.state.kind == "unreachable":
+                    self.be("connecting")
                 return channel, settings
             channel.close()
 
@@ -311,11 +321,12 @@ class Dialler:
                 note_release(self.options.folder, other.release)
                 note_trial(self.options.folder, "trying")
                 self.commentary.say(upgrade_advice(other.release), gap=UPGRADE_NEWS_SECONDS)
+                self.be("unreachable", upgrade_advice(other.release))
                 if not self._untried:  # servers upgrade one by one
                     await asyncio.sleep(UPGRADE_SECONDS * random.random())
             except ChannelClosed as closed:
                 if attempts >= 2 * len(self.servers):
-                    tell(Unreachable())
+                    self.be("unreachable")
                     self.commentary.say(
                         f"No server answers ({closed.reason}). Still trying. If this lasts, run "
                         "`splitlap check`, or ask the operator whether the job has ended.",

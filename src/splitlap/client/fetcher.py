@@ -45,7 +45,8 @@ class Fetcher:
             return
         numbers = range(1, job_number(current.id) + 1)
         settled = [await self._settle(number, greet) for number in numbers]
-        self._due_at = math.inf if all(settled) else time.monotonic() + self._gap
+        # A removal may yet withdraw any of them.
+        self._due_at = time.monotonic() + (LONGEST_RETRY_SECONDS if all(settled) else self._gap)
         self._gap = min(2 * self._gap, LONGEST_RETRY_SECONDS)
 
     async def _settle(self, number: int, greet: Greet) -> bool:

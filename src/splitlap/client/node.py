@@ -37,6 +37,7 @@ from splitlap.client.session import (
     Office,
     lasting,
 )
+from splitlap.client.state import Kind
 from splitlap.errors import RunError, UserError
 from splitlap.job import job_number
 from splitlap.job.selection import NOT_INCLUDED
@@ -55,6 +56,7 @@ from splitlap.wire.codec import CodecError
 WAIT_SECONDS = 15.0  # while the job is stopped, or has ended
 HOURS_POLL_SECONDS = 2.0
 RETRY_SECONDS = 600.0
+NEW_JOB_SECONDS = 60.0
 DECLINING_CALLS = 5  # before an office exits though no server has recorded why
 BAD_PAYLOAD_SECONDS = 5.0
 OTHER_TEXT = (
@@ -88,6 +90,7 @@ async def run_client(options: OfficeOptions) -> Ending:
             if options.stay and (settings.ending in LAST_ENDINGS or settings.id == just_ended):
                 just_ended = None
                 _end_unless_rereading(dialler.options)
+                dialler.be("ended")
                 await _stand_by(dialler, channel, "The job has ended. Waiting for the next.")
                 continue
             dialler.turn_to(settings.id)
@@ -109,6 +112,7 @@ async def run_client(options: OfficeOptions) -> Ending:
                 just_ended = settings.id if ending in LAST_ENDINGS else None
             except Exception as error:
                 dialler.hang_up()
+                dialler.be("cannot", str(error))
                 await report(dialler, error)
                 is_own = not isinstance(error, Refusal | JobDeclined)
                 if is_own and await asyncio.to_thread(is_passing, error, options.reached):
@@ -157,14 +161,17 @@ async def _connect(dialler: Dialler, to_train: bool = True) -> tuple[Channel, m.
         if to_train and not settings.is_included:
             if not dialler.options.stay:
                 raise Refusal(NOT_INCLUDED)
+            dialler.be("left out")
             _end_unless_rereading(dialler.options)
             await _fetch_finished(dialler, settings)
             await _stand_by(dialler, channel, LEFT_OUT.format(job_number(settings.id)))
             if not hours.are_now():
-                await _wait_for_hours(dialler.options)
+                await _wait_for_hours(dialler, settings)
             continue
         if to_train and (objection := _objection(dialler.options, settings)):
             declined, calls = JobDeclined(settings, objection), calls + 1
+            asks = "consent" if objection == "consent" else "declined"
+            dialler.be(_of_ending(settings) or asks, objection)
             is_recorded = await _decline(channel, objection)
             if not dialler.options.stay and (is_recorded or calls == DECLINING_CALLS):
                 raise declined
@@ -179,7 +186,16 @@ async def _connect(dialler: Dialler, to_train: bool = True) -> tuple[Channel, m.
         if hours.are_now():
             return channel, settings
         await channel.finish()
-        await _wait_for_hours(dialler.options)
+        dialler.be(_of_ending(settings) or "resting")
+        await _wait_for_hours(dialler, settings)
+
+
+def _of_ending(settings: m.Settings) -> Kind | None:
+    match settings.ending:
+        case "complete" | "incomplete" | "limit":
+            return "ended"
+        case other:
+            return other
 
 
 async def _fetch_finished(dialler: Dialler, settings: m.Settings) -> None:
@@ -227,8 +243,10 @@ async def _sit_out_job(dialler: Dialler, error: Exception) -> None:
     while time.monotonic() < until:
         channel, settings = await _connect(dialler, to_train=False)
         if settings.id != dialler.options.job:
+            dialler.be("connecting")
             dialler.put_back(channel, settings)
             return
+        dialler.be("cannot", str(error))
         await _stand_by(dialler, channel, "This office cannot train now. It will try again.")
 
 
@@ -247,6 +265,7 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
             channel, settings = await _connect(dialler)
             if settings.ending and settings.id == dialler.options.job:
                 why = f"The job has {ending}. Waiting for the operator to resume it."
+                dialler.be(_of_ending(settings) or "stopped")
                 await _stand_by(dialler, channel, why)
             else:
                 dialler.put_back(channel, settings)
@@ -266,6 +285,7 @@ class _Sessions:
         try:
             if not settings.resolved:
                 self._office = None
+                self._dialler.be("preparing")
                 resolved = await introduce(self._dialler, channel, settings, self._compute)
                 if resolved is None or _objection(self._dialler.options, resolved):
                     channel.close()
@@ -278,6 +298,8 @@ class _Sessions:
             return None
         if not settings.ending and self._dialler.leaves_if_untrusted(channel):
             return None
+        if settings.ending or self._dialler.state.kind not in ("teaching", "taught"):
+            self._dialler.be(_of_ending(settings) or "waiting")
         ending = await self._session(channel)
         await self._recover(settings)
         return ending
@@ -332,7 +354,9 @@ class _Sessions:
             await self._office.wait_if_behind()
 
 
-async def _wait_for_hours(options: OfficeOptions) -> None:
+async def _wait_for_hours(dialler: Dialler, known: m.Settings) -> None:
+    """Returns early for a new job that a person must agree to, who is in by day."""
+    options, asked_at = dialler.options, time.monotonic()
     hours, left = options.hours, options.folder / LEFT_FILE
     left.unlink(missing_ok=True)  # a server has just let the office in
     start = time.strftime("%H:%M on %A", time.localtime(hours.next_start(time.time())))
@@ -341,6 +365,13 @@ async def _wait_for_hours(options: OfficeOptions) -> None:
         if left.exists():
             raise TurnedAway("this office has left the job.")
         await asyncio.sleep(HOURS_POLL_SECONDS)
+        if options.policy.require_consent and time.monotonic() > asked_at + NEW_JOB_SECONDS:
+            asked_at = time.monotonic()
+            with suppress(ChannelClosed):
+                channel, settings = await dialler.greet(dialler.address)
+                channel.close()
+                if settings.is_current and lasting(settings) != lasting(known):
+                    return
 
 
 async def _set_up(
@@ -351,6 +382,7 @@ async def _set_up(
     other: Account | None = None,
 ) -> Office:
     options = dialler.options
+    dialler.be("preparing")
     if (options.job_folder / SNAPSHOT).exists() and not options.reread:
         _log.info("Loading the base model, and your text as it was when it was last read.")
     else:

@@ -22,6 +22,7 @@ from splitlap.client.dialler import (
     TurnedAway,
 )
 from splitlap.client.learner import Learner
+from splitlap.client.news import Progress, Reread, tell
 from splitlap.client.pacing import pace
 from splitlap.client.parts import LaterParts
 from splitlap.client.policy import allowed_rounds, note_joined, passes_a_round
@@ -169,6 +170,7 @@ class Office:
         self._is_behind = False
         while self.parts.is_stuck(self._measured[2]):
             self.dialler.commentary.say(STUCK_PREPARING, gap=FOLDER_SECONDS)
+            self.dialler.be("cannot", STUCK_PREPARING)
             await asyncio.sleep(LOAD_SECONDS)
 
     async def sit_out_pause(self) -> None:
@@ -180,6 +182,7 @@ class Office:
                 printable(reason),
                 self._pause_seconds,
             )
+            self.dialler.be("set aside", reason)
             await asyncio.sleep(self._pause_seconds)
             self._pause_seconds = min(2 * self._pause_seconds, LONGEST_PAUSE_SECONDS)
 
@@ -233,6 +236,7 @@ class Office:
         except ChannelClosed as closed:
             if m.NOT_READY in closed.reason:
                 self.dialler.commentary.say(SERVERS_NOT_READY)
+                self.dialler.be("waiting")
                 return None
             is_meant = self._failure or self.parts.has_news(self.learner.snapshot)
             if not is_meant and self.dialler.options.hours.are_now():
@@ -344,6 +348,7 @@ class Office:
         self.dialler.served()
         snapshot.note_ledger(self.dialler.options.job_folder, welcome.account)
         self._say(f"Training with {self.dialler.address}.")
+        self._tell_progress(welcome.account)
         self.compute.submit(self._compute, [welcome], channel, self.core.session)
         if snapshot.has_feedback and not welcome.takes_feedback:
             self.dialler.commentary.say(NO_FEEDBACK, gap=FOLDER_SECONDS)
@@ -359,6 +364,12 @@ class Office:
         self.dialler.worked()
         total, was_reread = account.total(self.core.train.epochs), account.rereads.was_reread
         self.dialler.commentary.progress(len(account.saved), total, self._job_progress, was_reread)
+        self._tell_progress(account)
+
+    def _tell_progress(self, account: Account) -> None:
+        saved, total = len(account.saved), account.total(self.core.train.epochs)
+        tell(Progress(saved, total, self._job_progress))
+        self.dialler.be("taught" if saved >= total else "teaching")
 
     def _take_other_text(self, account: Account) -> None:
         self._may_be_behind &= self.learner.snapshot.account(1).precedes(account)
@@ -373,6 +384,8 @@ class Office:
         self._is_recorded = False
         self._record()
         end_early_reading(options)
+        if options.reread:
+            tell(Reread())
         self.dialler.options = dataclasses.replace(options, reread="")
 
     def _record(self) -> None:

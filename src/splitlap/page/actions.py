@@ -59,6 +59,7 @@ def leave_out(office: Office, request: Request) -> str:
 def put_back(office: Office, request: Request) -> str:
     path = path_of(request.form["path"])
     _choose_text(office, left_out=tuple(x for x in office.choices.left_out if Path(x) != path))
+    office.look_at_folder()
     return _back(request)
 
 
@@ -75,6 +76,8 @@ def save_names(office: Office, request: Request) -> str:
 
 def save_settings(office: Office, request: Request) -> str:
     form = request.form
+    if len(form["proxy"].split()) > 1:
+        raise UserError("A proxy's address has no spaces. Write it like http://proxy:3128.")
     if proxy := form["proxy"].strip():
         check_proxy(proxy := proxy if "://" in proxy else f"http://{proxy}")
     policy = Policy(
@@ -100,6 +103,9 @@ def save_settings(office: Office, request: Request) -> str:
         _ = replace(office.choices, **changes).week
     except UserError:
         raise UserError("Give both times of day, such as 19:00 and 07:00.") from None
+    if office.choices.has_started and changes["columns"] != office.choices.columns:
+        _require_left_out_in_place(office)
+        changes["must_reread"] = True  # or the job would go on with the columns that it began with
     office.choose(**changes)
     return "settings?saved=1"
 
@@ -111,10 +117,11 @@ def check(office: Office, request: Request) -> None:
 
 def start(office: Office, request: Request) -> None:
     _require_set_up(office)
+    _require_left_out_in_place(office)
     if shown := request.form.get("job"):
         office.consent(shown)
     office.choose(takes_part=True, has_started=True)
-    if not office.is_running("client"):
+    if office.state in ("exited", "cannot"):
         office.restart_client()
 
 
@@ -123,6 +130,7 @@ def pause(office: Office, request: Request) -> None:
 
 
 def reread(office: Office, request: Request) -> None:
+    _require_left_out_in_place(office)
     office.choose(must_reread=True)
 
 
@@ -144,6 +152,15 @@ def erase(office: Office, request: Request) -> str:
 def _require_set_up(office: Office) -> None:
     if not (office.name and office.choices.data):
         raise UserError("First give your invite and choose your folder, on the Overview.")
+
+
+def _require_left_out_in_place(office: Office) -> None:
+    office.look_at_folder()
+    if gone := office.absences.left_out:
+        raise UserError(
+            f"You have left out {printable(gone[0])}, and it is no longer there. If it was renamed "
+            "or moved, leave it out again under Documents. Then press “Forget” beside its old name."
+        )
 
 
 def _require_certainty(request: Request) -> None:
@@ -186,7 +203,8 @@ def _number(request: Request, field: str, label: str, kind: type, least: float) 
     except ValueError:
         number = math.nan
     if not least <= number <= MOST:
-        raise UserError(f"{label} must be a number from {least}, or empty.")
+        noun = "a whole number" if kind is int else "a number"
+        raise UserError(f"{label} must be {noun} from {least}, or empty.")
     return number
 
 

@@ -1,5 +1,6 @@
 """Answers the browser: a GET shows a view, and a POST carries out an action and then shows one."""
 
+import logging
 from collections.abc import Iterable
 from http import HTTPStatus
 from pathlib import Path
@@ -19,6 +20,7 @@ from splitlap.page.office import Office
 from splitlap.page.views import VIEWS, key_of
 
 STATIC = Path(__file__).parent / "static"
+TYPES = {".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml"}  # not the box's
 NOT_ADMITTED = "This address is out of date. Start splitlap again to open the page."
 
 TEMPLATES = Environment(
@@ -45,6 +47,9 @@ class App:
             response = self._answer(_Request(environ))
         except HTTPException as error:
             response = Response(error.name, error.code)
+        except Exception:  # the server would log it with the secret address
+            logging.getLogger(__name__).exception("The page has failed.")
+            response = Response("The page has failed.", HTTPStatus.INTERNAL_SERVER_ERROR)
         response.headers.update(HEADERS)
         return response(environ, start)
 
@@ -56,7 +61,10 @@ class App:
             return self._act(name, request)
         if name in VIEWS:
             return self._show(name, request)
-        return send_from_directory(STATIC, name, request.environ)
+        if name in ACTIONS:  # a refused form leaves its address in the browser
+            return redirect(ACTIONS[name][1], HTTPStatus.SEE_OTHER)
+        kind = TYPES.get(Path(name).suffix)
+        return send_from_directory(STATIC, name, request.environ, mimetype=kind)
 
     def _act(self, name: str, request: Request) -> Response:
         if name not in ACTIONS:

@@ -59,6 +59,8 @@ class Errand:
         return error if mark else f"It ended unexpectedly, with code {self.code}."
 
     def stop(self) -> None:
+        """Nothing is heard of it afterwards."""
+        self._hear = lambda news: None
         if self._process:
             self._process.terminate()
             self._thread.join(STOP_SECONDS)

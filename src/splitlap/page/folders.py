@@ -12,6 +12,7 @@ import psutil
 
 from splitlap.errors import UserError
 from splitlap.records.documents import CLUTTER, QUOTE, SYSTEM_FOLDERS
+from splitlap.storage.files import is_away
 from splitlap.storage.lookout import hangs, real_path
 from splitlap.text import printable
 
@@ -24,6 +25,18 @@ SIGNS = re.compile(
 class Entry(NamedTuple):
     is_file: bool
     name: str
+
+
+class Absences(NamedTuple):
+    is_folder_away: bool = False
+    left_out: tuple[str, ...] = ()  # which may have been renamed, and so be taught
+
+
+def absences(data: Path, left_out: Iterable[str]) -> Absences:
+    if is_away(data):
+        return Absences(is_folder_away=True)
+    inside = (x for x in left_out if data in Path(x).parents and "\ufffd" not in x)
+    return Absences(left_out=tuple(each for each in inside if not os.path.lexists(each)))
 
 
 def entries(folder: Path) -> list[Entry]:

@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Mapping
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal
 
@@ -12,28 +13,28 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from splitlap.client.enrol import CREDENTIALS_FILE
-from splitlap.client.news import Announced, News, Progress, Scored, Unreachable, Withdrawn
+from splitlap.client.news import Announced, News, Progress, Reread, Scored, Withdrawn
 from splitlap.client.policy import describe_job, give_consent, objection_to
+from splitlap.client.state import Kind, State
 from splitlap.errors import UserError
 from splitlap.job import job_number
 from splitlap.page.choices import Choices, read_choices, write_choices
 from splitlap.page.errands import Errand
+from splitlap.page.folders import Absences, absences
 from splitlap.page.review import Review
 from splitlap.protocol.messages import Settings
-from splitlap.protocol.status import LAST_ENDINGS
 from splitlap.protocol.terms import Objection
 from splitlap.storage.files import encode_sealed, read_sealed, write_file
+from splitlap.storage.lookout import Lookout
 from splitlap.wire.invite import read_invite
 
 CHOICES, STANDING = "page-choices.json", "page-standing.json"
+OUTDATED = "page-choices.outdated"  # the stored choices, while newer ones cannot be stored
 RESTART_SECONDS = 30.0
 NEEDS_A_PERSON = 2  # a command's exit code
 KEPT_SCORES = 100
 
-State = Literal[
-    "new", "paused", "failed", "unreachable", "connecting", "left out", "ended", "stopped",
-    "consent", "declined", "resting", "preparing", "waiting", "teaching", "taught",
-]  # fmt: skip
+AT_WORK = "resting", "preparing", "waiting", "teaching", "taught", "set aside", "cannot"
 
 
 class Standing(Struct, frozen=True):
@@ -55,12 +56,18 @@ class Office:
         self.errands: dict[str, Errand] = {}  # the last of each command
         self.review: Review | None = None
         self.choices, self.standing = Choices(), Standing()
-        self.lost_choices = self.has_left = self._is_unreachable = self._has_saved = False
-        self.has_removed = False
+        self.lost_choices = self.lost_change = self.has_left = self.has_removed = False
+        self.cannot_save = ""  # the reason
+        self.told, self._has_reread = State("connecting"), False  # by the running client
+        self.absences, self._lookout = Absences(), ("", Lookout(home))
+        self.leaving = {"erase": True, "remove_text": False}  # as it was last asked for
         self.withdrawn: set[str] = set()  # the names of those jobs' folders in `models`
         self._hearing, self._restart_at = threading.Lock(), 0.0
         try:
-            self.choices = read_choices(home / CHOICES)
+            self.lost_change = not (home / CHOICES).exists() and (home / OUTDATED).exists()
+            self.choices = read_choices(home / (OUTDATED if self.lost_change else CHOICES))
+            if self.lost_change:
+                self.choices = replace(self.choices, takes_part=False)
         except FileNotFoundError:
             pass
         except (OSError, ValueError):
@@ -81,33 +88,24 @@ class Office:
         return objection_to(settings, self.choices.policy, self.folder) if settings else None
 
     @property
-    def state(self) -> State:
-        client, settings = self.errands.get("client"), self.standing.settings
+    def state(self) -> Kind | Literal["new", "paused", "exited"]:
         if not self.choices.takes_part:
             return "paused" if self.choices.has_started else "new"
-        if client and not client.is_running:
-            return "failed"
-        if self._is_unreachable:
-            return "unreachable"
-        if not (client and settings):
-            return "connecting"
-        if not settings.is_included:
-            return "left out"
-        if settings.ending:
-            return "ended" if settings.ending in LAST_ENDINGS else "stopped"
-        if objection := self.objection:
-            return "consent" if objection == "consent" else "declined"
-        if not self.choices.week.are_now():
-            return "resting"
-        if not (progress := self.standing.progress):
-            return "preparing" if client.activity else "waiting"
-        return "taught" if progress.saved >= progress.total else "teaching"
+        client = self.errands.get("client")
+        return "exited" if client and not client.is_running else self.told.kind
 
     @property
     def has_work(self) -> bool:
         """Also outside its hours, since a box that slept then would not wake for them."""
-        is_in_job = self.state in ("resting", "preparing", "waiting", "teaching", "taught")
-        return is_in_job or self.is_running("check") or self.is_running("fetch")
+        return self.state in AT_WORK or self.is_running("check") or self.is_running("fetch")
+
+    def look_at_folder(self) -> None:
+        """May take seconds, and needs no lock."""
+        choices = self.choices
+        if self._lookout[0] != choices.data:
+            self._lookout = choices.data, Lookout(Path(choices.data))
+        look = partial(absences, Path(choices.data), choices.left_out)
+        self.absences = self._lookout[1].ask(look) or Absences(is_folder_away=True)
 
     def is_running(self, command: str) -> bool:
         errand = self.errands.get(command)
@@ -145,26 +143,32 @@ class Office:
         self.restart_client()
 
     def choose(self, **changes: Any) -> None:
-        """A running client starts again, so that nothing is sent under the earlier choices."""
+        """A running client stops first, so that nothing is sent under the earlier choices."""
         choices = replace(self.choices, **changes)
-        if choices != self.choices:
+        if choices != self.choices or changes.get("must_reread"):
+            self._stop("client")
             self._keep(choices)
             self.restart_client()
 
     def restart_client(self) -> None:
         self._stop("client")
-        self._is_unreachable = self._has_saved = False
+        self.told, self._has_reread = State("connecting"), False
         if not self.choices.takes_part:
             return
-        options = [*self.choices.text_options(self.home), "--stay", f"--fetch-to={self.models}"]
+        self._restart_at = time.monotonic() + RESTART_SECONDS
+        try:
+            options = [*self.choices.text_options(self.home), "--stay", f"--fetch-to={self.models}"]
+        except OSError as error:
+            self.told = State("cannot", f"Its settings cannot be written: {error.strerror}.")
+            return
         if self.choices.hours:
             options.append(f"--hours={self.choices.hours}")
-        self._restart_at = time.monotonic() + RESTART_SECONDS
-        self._begin("client", options, hear=self._hear)
+        self._begin("client", options, hear=self._hear_client)
 
     def keep_client_running(self) -> None:
-        if self.choices.must_reread and self._has_saved:  # so the client has done that
-            self._keep(replace(self.choices, must_reread=False))
+        if self.cannot_save or (self.choices.must_reread and self._has_reread):
+            must_reread = self.choices.must_reread and not self._has_reread
+            self._keep(replace(self.choices, must_reread=must_reread))
         client = self.errands.get("client")
         is_due = not client or client.code not in (None, NEEDS_A_PERSON)
         if self.choices.takes_part and is_due and time.monotonic() >= self._restart_at:
@@ -198,6 +202,7 @@ class Office:
             if erase:
                 self._erase()
 
+        self.leaving = {"erase": erase, "remove_text": remove_text}
         self.choose(takes_part=False)
         self._stop("check", "fetch", "leave")
         self._begin("leave", ["--remove-text"] if remove_text else [], on_success=finish)
@@ -214,14 +219,23 @@ class Office:
     def _erase(self) -> None:
         """Keeps only the models. The choices too may name clients."""
         self.review, self.choices, self.standing = None, Choices(), Standing()
+        self.cannot_save = ""
         for file in self.invite, *self.home.glob("page-*"):
             file.unlink(missing_ok=True)
         with suppress(FileNotFoundError):
             shutil.rmtree(self.folder)
 
     def _keep(self, choices: Choices) -> None:
-        write_choices(self.home / CHOICES, choices)
-        self.choices, self.lost_choices = choices, False
+        """They hold at once. If they cannot be stored, the next start is paused."""
+        self.choices, self.lost_choices, self.lost_change = choices, False, False
+        try:
+            write_choices(self.home / CHOICES, choices)
+            (self.home / OUTDATED).unlink(missing_ok=True)
+            self.cannot_save = ""
+        except OSError as error:
+            self.cannot_save = str(error.strerror)
+            with suppress(OSError):
+                (self.home / CHOICES).replace(self.home / OUTDATED)
 
     def _begin(self, command: str, options: list[str], **reactions: Any) -> None:
         options = [*options, *self.choices.node_options(), "--", str(self.invite)]
@@ -233,25 +247,30 @@ class Office:
             if errand := self.errands.pop(command, None):
                 errand.stop()
 
+    def _hear_client(self, news: News) -> None:
+        if isinstance(news, State):
+            self.told = news
+        self._has_reread |= isinstance(news, Reread)
+        self._hear(news)
+
     def _hear(self, news: News) -> None:
         with self._hearing:
             standing = self.standing
             match news:
-                case Unreachable():
-                    self._is_unreachable = True
                 case Announced(settings):
-                    self._is_unreachable = False
+                    if settings.is_withdrawn:
+                        self.withdrawn.add(f"job-{job_number(settings.id)}")
                     is_same = standing.settings and standing.settings.id == settings.id
                     standing = replace(standing if is_same else Standing(), settings=settings)
                 case Withdrawn(number):
                     self.withdrawn.add(f"job-{number}")
                 case Progress():
-                    self._has_saved = True
                     standing = replace(standing, progress=news)
                 case Scored():
                     if news.loss_before is not None:
                         standing = replace(standing, loss_before=news.loss_before)
-                    if news.loss is not None or news.fixed:
+                    is_new = news not in [score for _, score in standing.scores[-1:]]
+                    if is_new and (news.loss is not None or news.fixed):
                         scores = (*standing.scores, (time.time(), news))
                         standing = replace(standing, scores=scores[-KEPT_SCORES:])
             if standing != self.standing:

@@ -1,5 +1,6 @@
 """Serves the page on loopback, once for each home, and opens it in the browser."""
 
+import sys
 import threading
 import time
 import webbrowser
@@ -49,6 +50,8 @@ def serve(
             with office.lock, suppress(OSError):  # a full disk may have room later
                 office.keep_client_running()
             host.stay_awake(office.has_work)
+            if office.choices.data:
+                office.look_at_folder()
             time.sleep(1)
 
 
@@ -74,8 +77,9 @@ def _start_server(office: Office) -> str:
 
     listener = host.listen_on_loopback()
     guard = Guard("{}:{}".format(*listener.getsockname()))
-    # A request that is too large for memory would go to a temporary file.
+    # A large request or answer would go to a temporary file, with its real names.
     limits = {"max_request_body_size": LARGEST_REQUEST, "inbuf_overflow": LARGEST_REQUEST}
+    limits["outbuf_overflow"] = sys.maxsize
     server = create_server(App(office, guard), sockets=[listener], threads=8, **limits)
     threading.Thread(target=server.run, name="page", daemon=True).start()
     return guard.url

@@ -55,6 +55,63 @@ TERMS = {
     "model": "its model is not on your list",
     "epochs": "it goes over your text more often than you allow",
 }
+LEAVE_ON = "Leave this computer switched on"
+CARRIES_ON = "Your office carries on by itself when the job does."
+# For each state: its title, what it means, and its colour.
+STATES = {
+    "paused": (
+        "Paused",
+        "Nothing is being sent. What has been taught so far is saved. The job waits for you only "
+        "for a time, which is usually a week.",
+        "idle",
+    ),
+    "exited": ("Your office has stopped", "Nothing that was saved is lost.", "bad"),
+    "cannot": (
+        "Your office cannot teach just now",
+        "It keeps trying, and nothing that was saved is lost.",
+        "bad",
+    ),
+    "set aside": ("The servers have paused your office", "It tries again by itself.", "warn"),
+    "unreachable": (
+        "The servers do not answer",
+        "Your office keeps trying. If this lasts, run the check under Review.",
+        "warn",
+    ),
+    "connecting": ("Connecting", "Your office is calling the servers.", "idle"),
+    "left out": (
+        "Waiting for the next job",
+        "The current job is a trial among other offices.",
+        "idle",
+    ),
+    "ended": (
+        "The job has ended",
+        "Your office fetches the model by itself once the operator releases it, and then waits for "
+        "the next job.",
+        "good",
+    ),
+    "stopped": ("The operator has stopped the job", CARRIES_ON, "idle"),
+    "diverged": ("The job has stopped, since the model was getting worse", CARRIES_ON, "warn"),
+    "failed": ("The job has failed at the servers", CARRIES_ON, "warn"),
+    "consent": (
+        "A job is waiting for your consent",
+        "None of your text is sent until you agree.",
+        "warn",
+    ),
+    "declined": ("Your office is staying out of this job", "It waits for the next one.", "idle"),
+    "resting": ("Outside your hours", f"{LEAVE_ON}.", "idle"),
+    "preparing": ("Getting ready", "With many documents this takes an hour or more.", "good"),
+    "waiting": (
+        "Starting",
+        "Teaching begins once this computer, the servers and the other offices are ready.",
+        "good",
+    ),
+    "teaching": (
+        "Teaching the model",
+        f"{LEAVE_ON}. If it is turned off, it carries on later from what was saved.",
+        "good",
+    ),
+    "taught": ("Your part is done", f"{LEAVE_ON} until the other offices are done too.", "good"),
+}
 STEPS = {
     "model": "Downloading the model",
     "check": "Trying the model",
@@ -71,6 +128,7 @@ PLACES = {
     ", or use --dir": "",
     "Start with the folder (--dir) that used it": "Use the computer that used it",
     "the hours given with --hours": "your hours",
+    " (for `run`, local.pseudonymise = false)": "",
     "`client`": "Your office",
     "--reread": "“Use the folder as it is now” under Review",
     "--exclude": "“Leave out by name” under Documents",

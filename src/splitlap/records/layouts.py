@@ -329,6 +329,8 @@ def _turns(fields: dict[str, Any]) -> list[Any]:
         # TRL learns the completion alone, and not the earlier answers in its prompt.
         prompt = [turn | {"weight": 0} for turn in _objects(fields["prompt"], "prompt")]
         _require_question_in(prompt + answers, fields, said)
+        if prompt and is_answer(named(prompt[-1])) and roles[0] == "assistant":
+            raise Unusable(PARTLY_MARKED)  # TRL goes on with that very message
         return prompt + answers
     question = {"role": "user", "content": "\n\n".join(_question(fields, said))}
     return [*answers[:first], *_history(fields), question, *answers[first:]]

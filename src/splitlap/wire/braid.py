@@ -171,7 +171,15 @@ class Braid(Beneath):
         wanted = min(MOST_STRANDS, self._window.strands)
         for _ in range(wanted - len(self._strands) - len(self._dialling)):
             self._dialling.add(task := self._loop.create_task(self._add_strand()))
-            task.add_done_callback(self._dialling.discard)
+            task.add_done_callback(self._on_dialled)
+
+    def _on_dialled(self, task: asyncio.Task[None]) -> None:
+        """A proxy that refuses one may limit the whole box, whose other programs need some too."""
+        self._dialling.discard(task)
+        if not self._dialling and time.monotonic() < self._refused_at + REST_SECONDS:
+            spare = 0 if self._refused_at == math.inf else len(self._strands) // 2
+            for strand in sorted(self._strands, key=lambda each: each.load)[:spare]:
+                strand.stream.close(NOT_NEEDED)
 
     async def _add_strand(self) -> None:
         try:

@@ -172,7 +172,8 @@ def stat(path: os.PathLike[str], follow_symlinks: bool = True) -> os.stat_result
     with _as_os_error(path), closing(win32file.CreateFile(*opening)) as handle:
         basic = win32file.GetFileInformationByHandleEx(handle, win32file.FileBasicInfo)
     changed = basic["ChangeTime"].timestamp()
-    named = {name: getattr(found, name) for name in dir(found) if name.startswith("st_")}
+    listed = "st_mode", "st_ino", "st_dev", "st_nlink", "st_uid", "st_gid", "st_size"  # in `found`
+    named = {x: getattr(found, x) for x in dir(found) if x.startswith("st_") and x not in listed}
     named |= {"st_ctime": changed, "st_ctime_ns": round(changed * 1e6) * 1000}
     return os.stat_result(found, named)
 
