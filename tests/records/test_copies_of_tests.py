@@ -10,6 +10,7 @@ from test_snapshot import model  # noqa: F401
 
 from splitlap.records.fixed_text import open_fixed_text
 from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
+from splitlap.records.snapshot import Snapshot
 from splitlap.records.tokenising import Tokeniser
 
 FORM = "".join(f"Flat <{n}>: let.\n" for n in range(8))
@@ -42,6 +43,15 @@ def test_a_form_within_another_file(learnt):
 
 def test_a_form_that_is_filled_in_otherwise_is_no_copy(learnt):
     assert learnt(f"North\n{FORM}", f"South\n{FORM}") == {*range(8), 99}
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize("mark", [{"label": True}, {"completion": "<2>", "correction": "<1>"}])
+def test_a_chat_that_is_rated(tmp_path, learnt, mark, is_late):
+    row = {"prompt": "Which flat?", "completion": "<1>"}
+    for is_given in (False, True)[not is_late :]:
+        learnt(json.dumps(row), json.dumps(row | mark), "a.jsonl", is_given)
+        assert any(Snapshot.load(tmp_path / "node").feedback_counts()) != is_given
 
 
 def test_a_chat_with_an_end_token(learnt, model):  # noqa: F811

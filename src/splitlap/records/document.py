@@ -1,8 +1,10 @@
 """The two kinds of document, prose and chats, and the one way to reach every string in them."""
 
+import json
 import re
 import unicodedata
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from typing import Any, Literal, TextIO
 
 import msgspec
@@ -11,6 +13,7 @@ from msgspec.structs import replace
 LONGEST_DOCUMENT = 1_000_000  # characters; bounds the tokenizer's memory
 LONGEST_VALUE = 100  # characters of a field that is not prose
 UNSEEN = re.compile("[\0\xad\u200b\u2060\ufeff]")  # soft hyphens, and spaces of no width
+QUOTED = re.compile(r'"(?:[^"\\\n]|\\["\\/bfnrt]|\\u[0-9a-fA-F]{4})*+"')  # a string of JSON
 CUT = "\v"  # in a cell, after a word that filled its line and so may go on in the next
 TABLES = "splitlap_tables"  # their field in JSON, as a local run deals a document
 DEALT = "splitlap_dealt"  # marks such a chat, which is read back as it was written
@@ -105,7 +108,10 @@ Change = Callable[[Kind, str], str]
 
 
 def strings(document: Document) -> list[tuple[Kind, str]]:
-    """Every string that came from the office and is not empty, in a fixed order."""
+    """Every string that came from the office and is not empty, in a fixed order.
+
+    Where a chat quotes a string with JSON's escapes, that comes by itself, decoded.
+    """
     found: list[tuple[Kind, str]] = []
 
     def note(kind: Kind, text: str) -> str:
@@ -132,7 +138,14 @@ def _changed(document: Document, change: Change) -> Document:
         if type(value) is int:  # an account number need not be in quotes
             text = change(kind, str(value))
             return value if text == str(value) else int(text) if text.isdecimal() else text
-        return change(kind, value) if value and isinstance(value, str) else value
+        if not (value and isinstance(value, str)):
+            return value
+        text, done = "", 0
+        for start, end, inner in _escaped(value) if kind in ("turn", "instruction") else ():
+            text += change(kind, value[done:start]) if start > done else ""
+            new, own, done = visit(kind, inner), value[start:end], end
+            text += own if new == inner else json.dumps(new, ensure_ascii=own.isascii())
+        return text + change(kind, value[done:]) if value[done:] else text
 
     def call(old: ToolCall) -> ToolCall:
         name, arguments = visit("label", old.function.name), visit("turn", old.function.arguments)
@@ -157,6 +170,13 @@ def _changed(document: Document, change: Change) -> Document:
     if isinstance(document, Text):
         return Text(visit("prose", document.text))
     return Chat(tuple(map(message, document.messages)), visit("instruction", document.tools))
+
+
+def _escaped(text: str) -> Iterator[tuple[int, int, str]]:
+    for found in QUOTED.finditer(text) if "\\" in text else ():
+        if "\\" in found[0]:
+            with suppress(msgspec.DecodeError):  # half of a surrogate pair, or a bare tab
+                yield *found.span(), msgspec.json.decode(found[0])
 
 
 def dealt_line(document: Document) -> bytes:

@@ -45,14 +45,6 @@ def answers(chat: Chat) -> Iterator[tuple[int, Answer]]:
         yield at, answer._replace(turn=(so_far[answer.asked], times[answer.asked]))
 
 
-def rated_bad(chat: Chat) -> Iterator[bytes]:
-    """Yields the `exchange` that each answer which is rated bad would have as a plain one."""
-    bad = {at for at, message in enumerate(chat.messages) if message.label is False}
-    if bad:
-        plain = tuple(replace(each, label=None, correction=None) for each in chat.messages)
-        yield from (x.exchange for at, x in _answers(replace(chat, messages=plain)) if at in bad)
-
-
 def _answers(chat: Chat) -> Iterator[tuple[int, Answer]]:
     so_far, asked = hashlib.sha256(msgspec.json.encode(chat.tools)), b""
     for at, message in enumerate(chat.messages):

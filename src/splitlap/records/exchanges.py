@@ -1,5 +1,6 @@
 """The one view of a chat's answers: each with its question, whatever feedback has made of it."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -7,7 +8,9 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from splitlap.records.document import Chat, Message
+from splitlap.records.document import Chat, Document, Message, strings
+
+KEY = re.compile(r'"([^"\n]+)"\s*:\s*\Z')  # of JSON, just before its value
 
 
 class Exchange(NamedTuple):
@@ -21,6 +24,35 @@ class Exchange(NamedTuple):
     @property
     def question(self) -> str:
         return next((x.content for x in reversed(self.before) if x.role == "user"), "")
+
+    @property
+    def alone(self) -> Chat:
+        """The chat that would teach this as a plain answer."""
+        return Chat((*self.before, replace(self.answer, weight=1)))
+
+
+class Phrase(NamedTuple):
+    """One of a document's `strings`, as the search for identifiers reads it."""
+
+    text: str  # a tool's argument comes after its name
+    start: int  # of its own words
+    previous: str  # what it answers
+
+
+def phrases(document: Document) -> list[Phrase]:
+    asked = defaultdict[str, list[str]](list)
+    for each in exchanges(document) if isinstance(document, Chat) else ():
+        for text in each.answer.content, each.answer.reasoning_content:
+            asked[text].append(each.question)
+    found, label, previous = [], "", ""
+    for kind, text in strings(document):
+        lead = f"{label.replace('_', ' ')}: " if label and kind == "turn" else ""
+        if text in asked and previous not in asked[text]:
+            previous = asked[text][0]
+        found.append(Phrase(lead + text, len(lead), previous))
+        key = KEY.search(text[-200:])
+        label, previous = text if kind == "label" else key[1] if key else "", lead + text
+    return found
 
 
 def exchanges(chat: Chat) -> Iterator[Exchange]:

@@ -9,6 +9,7 @@ from pathlib import Path
 from splitlap.errors import UserError
 from splitlap.records.contents import Contents
 from splitlap.records.document import Unusable
+from splitlap.records.exchanges import phrases
 from splitlap.records.families import digest_of
 from splitlap.records.folder import read_listed
 from splitlap.records.lines import KEY_BYTES, digest
@@ -16,9 +17,9 @@ from splitlap.records.presence import path_of
 from splitlap.records.pseudonyms.options import Privacy, listed_names
 from splitlap.records.report import Report
 from splitlap.records.rereading import Earlier
-from splitlap.records.segment import in_context
 from splitlap.records.tokenising import Tokeniser
 
+ESCAPE = re.compile(r"\\+(?:u([0-9a-fA-F]{4})|[bfnrt])")  # of JSON
 AFTER_THE = re.compile(r"\bthe\s(\w+)", re.IGNORECASE)
 
 
@@ -41,6 +42,8 @@ def showing_new_names(
     sought = {*known.phrases, *((word,) for word in (*known.words, *known.seldom))}
     sizes = {len(each) for each in sought}
     for source, text in earlier.texts(tokeniser):
+        if source.is_chat:
+            text += "\n" + ESCAPE.sub(lambda x: chr(int(x[1], 16)) if x[1] else " ", text)
         keys = keys_of(text)
         shown = sought.intersection(keys[at : at + n] for n in sizes for at in range(len(keys)))
         families = keys_of(" ".join(x for x in AFTER_THE.findall(text) if x[0].isupper()))
@@ -70,7 +73,7 @@ def _innocent(
         for _, _, document in read_listed(files, Report(), contents.columns, 1):
             if isinstance(document, Unusable) or (name := digest_of(document)) not in doubtful:
                 continue
-            detector.study(texts := in_context(document)[0], 1, lambda _: None)
+            detector.study(texts := [x.text for x in phrases(document)], 1, lambda _: None)
             spans = zip(texts, names.spans(texts), strict=True)
             replaced = " ".join(text[x.start : x.end] for text, own in spans for x in own)
             if doubtful[name].isdisjoint(keys_of(replaced)):

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.records.document import Chat, Document, Text, Unusable, bare
 from splitlap.records.edited_chats import answers
+from splitlap.records.exchanges import exchanges
 from splitlap.records.families import digest_of
 from splitlap.records.folder import Placed, read_documents
 from splitlap.records.lines import (
@@ -49,7 +50,8 @@ class Tested(set[bytes]):
         self.add(own := digest_of(document))
         self.mark = digest(self.mark + own)
         if isinstance(document, Chat):
-            self.update(*map(_copies_of, _spacings(document)))
+            for chat in document, *(plain for _, plain in _rated(document)):
+                self.update(*map(_copies_of, _spacings(chat)))
             return
         lines, texts = lines_of(document.text), split_lines(document.text)
         self.update(digests_of(lines))
@@ -70,6 +72,10 @@ class Tested(set[bytes]):
         for file, place, document in found:
             if self._runs and isinstance(document, Text):
                 document = Text(self.set_apart(document.text), document.tables)
+            if self and isinstance(document, Chat):
+                for at, plain in _rated(document):
+                    if not self.isdisjoint([(x := dict(answers(plain))[at]).piece, x.exchange]):
+                        self.add(dict(answers(document))[at].piece)
             yield file, place, document
 
     def set_apart(self, text: str) -> str:
@@ -139,6 +145,12 @@ def withheld(
         if report.skipped or not report.excluded:
             raise
     return found
+
+
+def _rated(chat: Chat) -> Iterator[tuple[int, Chat]]:
+    """Yields the place of each side of its feedback, and a chat with that as a plain answer."""
+    rated = (x for x in exchanges(chat) if x.label is not None and chat.messages[x.at].taught)
+    return ((each.at, replace(each.alone, tools=chat.tools)) for each in rated)
 
 
 def _spacings(chat: Chat) -> Iterator[Chat]:

@@ -9,6 +9,7 @@ from snapshots import open_snapshot
 from splitlap.job import Job, Model, Train
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.records.pseudonyms import detector, words
+from splitlap.records.pseudonyms.cells import Layout
 from splitlap.records.pseudonyms.options import PSEUDONYMS
 from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
 from splitlap.records.tokenising import Tokeniser
@@ -37,7 +38,8 @@ def replace(tagged, tmp_path):
         with closing(detector.Detector(detector.load_tagger(None), tmp_path / "tags")) as tags:
             names = Pseudonymiser(tags, known_names(listed), key)
             names.study(lambda: [*texts, *others], 1, lambda _: None)
-            return "|".join(names.replace(list(texts), [[(0, len(t))] for t in texts], b"document"))
+            layouts = [Layout(x, (), y) for x, y in zip(texts, ["", *texts], strict=False)]
+            return "|".join(names.replace(layouts, [[(0, len(t))] for t in texts], b"document"))
 
     return replace
 

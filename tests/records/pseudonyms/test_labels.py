@@ -53,6 +53,14 @@ def test_a_closed_set_of_labels_stays(office, question, labels):
     assert set(taught(office, chats(question, labels))) == set(labels)
 
 
+def test_a_label_stays_as_a_correction(office):
+    rows = [
+        x | {"completion": "It is not possible to say.", "correction": x["completion"]} for x in chats(*RISK)
+    ]
+    text = "".join(each.marked for each in office.prepare(rows).sequences(office.model))
+    assert set(re.findall(r"good answer:⟧ +(\w+)", text)) == set(RISK[1])
+
+
 def test_the_question_still_offers_them(office):
     snapshot = office.prepare(chats(*RISK))
     text = "".join(each.text for each in snapshot.sequences(office.model))

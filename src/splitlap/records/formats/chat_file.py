@@ -41,7 +41,7 @@ class ChatFile:
 
     def take(self, row: Row, chat: Chat) -> Iterator[Chat | Unusable]:
         """Yields the chat as it is to be learnt, and then what was left out of it."""
-        fields, said = named(row), "\n".join(text for _, text in strings(chat))
+        fields, said = named(row), "\n".join(_as_written(chat))
         if len(self._unread) <= MOST_NAMED:
             self._unread |= dict.fromkeys(_unread(fields, said))
         repeated = self._rated_bad.plain_in(chat) - {len(chat.messages) - 1}
@@ -60,6 +60,12 @@ class ChatFile:
         if names := [f"`{name[:60]}`" for name in self._unread]:
             more = " and more" if len(names) > MOST_NAMED else ""
             yield Unusable(f"{UNREAD} {', '.join(names[:MOST_NAMED])}{more}{CHECK}")
+
+
+def _as_written(chat: Chat) -> Iterator[str]:
+    yield from (text for _, text in strings(chat))
+    for each in (*chat.messages, *(x.correction for x in chat.messages if x.correction)):
+        yield from (each.content, each.reasoning_content, *(x.text for x in each.documents))
 
 
 def _answers(fields: Row) -> Iterator[Row]:

@@ -43,8 +43,8 @@ class Row(NamedTuple):
 
 
 class Layout:
-    def __init__(self, text: str, tables: Sequence[Table] = ()) -> None:
-        self.text = text
+    def __init__(self, text: str, tables: Sequence[Table] = (), previous: str = "") -> None:
+        self.text, self.previous = text, previous  # the message that it may answer
         self.cuts: set[int] = set()  # the spaces that may be inside a word
         self.fields: list[tuple[str, Cell]] = []  # each after a label that is not in the text
         self._seams: set[int] = set()  # those that stand for the end of a cell's paragraph

@@ -14,7 +14,8 @@ from functools import cached_property
 from itertools import takewhile
 from statistics import fmean
 
-from splitlap.records.document import Chat
+from splitlap.records.document import Chat, Message, strings
+from splitlap.records.exchanges import exchanges
 from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.detector import Detector
 from splitlap.records.pseudonyms.finding import NO_TAG, PLAUSIBLE
@@ -166,7 +167,7 @@ def _at_risk(chats: Chats, find: Finder, study: Study) -> list[Answers]:
     for answers, value, digest, texts, question in labelled() if closed else ():
         if answers in closed:
             answers.chats.add(digest)
-            answers.texts.add(hash(texts[2]))
+            answers.texts.update(hash(x) for _, x in strings(Chat((Message("", texts[2]),))))
             said = (word for text in texts[:2] for word in words.WORD.finditer(text))
             answers.settings.update({_setting(x) for x in said if words.fold(x[0]) in answers.keys})
             own, texts = set(keys_of(value["label"])), list(filter(None, texts))
@@ -184,11 +185,10 @@ def _at_risk(chats: Chats, find: Finder, study: Study) -> list[Answers]:
 def _exchanges(chats: Chats) -> Iterator[tuple[bytes, list[str]]]:
     """The system prompt, the question and the text of each answer that may hold a label."""
     for digest, chat in chats():
-        last = {"system": "", "user": ""}
-        for message in chat.messages:
-            last[message.role] = message.content
-            if message.role == "assistant" and VALUE.search(message.content):
-                yield digest, [last["system"], last["user"], message.content]
+        for each in exchanges(chat):
+            if VALUE.search(each.answer.content):
+                system = next((x.content for x in reversed(each.before) if x.role == "system"), "")
+                yield digest, [system, each.question, each.answer.content]
 
 
 def _sentences(*prompts: str) -> Iterator[str]:

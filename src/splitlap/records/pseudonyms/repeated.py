@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from itertools import chain
 
 from splitlap.records.pseudonyms import authorities, patterns
+from splitlap.records.pseudonyms.cells import Layout
 from splitlap.records.pseudonyms.dates import DATE_PART, date_part, parts_of
 from splitlap.records.pseudonyms.patterns import (
     BORN,
@@ -52,9 +53,10 @@ ASKS_COUNT = compiled(r"\bhow\ (?:many|much)\b[^?]*\?[^?]*\Z")  # in its last qu
 LAST_DIGITS = compiled(r"\blast\ (?:four|4)\b")
 
 
-def agreeing(texts: list[str], spans: list[list[Span]]) -> list[list[Span]]:
+def agreeing(layouts: list[Layout], spans: list[list[Span]]) -> list[list[Span]]:
     """The identifiers in each of a document's strings, in order and apart."""
-    texts = [text.translate(patterns.DASHES) for text in texts]
+    texts = [each.text.translate(patterns.DASHES) for each in layouts]
+    asked = [each.previous[-QUESTION_CHARACTERS:].translate(patterns.DASHES) for each in layouts]
     spans = _without_sums(texts, spans)
     pairs = zip(texts, spans, strict=True)
     found = [(x.kind, text[x.start : x.end].lower()) for text, own in pairs for x in own]
@@ -64,15 +66,8 @@ def agreeing(texts: list[str], spans: list[list[Span]]) -> list[list[Span]]:
         return spans
     values = Values(numbers, births)
     return [
-        sorted(
-            [
-                *own,
-                *_unclaimed(
-                    text, own, list(values.mentions(text, previous[-QUESTION_CHARACTERS:]))
-                ),
-            ]
-        )
-        for text, own, previous in zip(texts, spans, ["", *texts], strict=False)
+        sorted([*own, *_unclaimed(text, own, list(values.mentions(text, question)))])
+        for text, own, question in zip(texts, spans, asked, strict=True)
     ]
 
 

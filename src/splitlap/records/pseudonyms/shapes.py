@@ -60,7 +60,7 @@ class Claims:
 
 def claims_in(layouts: Sequence[Layout]) -> list[Claims]:
     """Takes the strings of one document."""
-    return list(map(claims_on, layouts, ["", *(layout.text for layout in layouts)]))
+    return [claims_on(layout, layout.previous) for layout in layouts]
 
 
 def claims_on(layout: Layout, previous: str) -> Claims:

@@ -1,0 +1,93 @@
+"""Names, births, labels and families are seen in every side and every encoding of a chat."""
+
+import json
+import random
+
+import pytest
+
+from splitlap.records.document import Chat, Message, strings, with_strings
+from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
+
+BORN, UNSURE = "14 March 1982", "That is not on the file."
+
+
+def shown(office, snapshot, held_out=(False, True)):
+    return "\n".join(x.text for x in snapshot.sequences(office.model) if x.held_out in held_out)
+
+
+def listing(office, *names):
+    (path := office.folder / "names.txt").write_text("\n".join(names))
+    return Privacy(names=path)
+
+
+@pytest.mark.parametrize(
+    "answer",
+    [
+        {"completion": UNSURE, "correction": BORN},
+        {"chosen": BORN, "rejected": UNSURE},
+        {"completion": BORN, "reasoning": "I will look at the file."},
+    ],
+)
+def test_a_birth_is_replaced_in_whatever_answers_its_question(office, tagged, answer):
+    text = shown(office, office.prepare([{"prompt": "What is her date of birth?"} | answer]))
+    assert "date of birth" in text and BORN not in text
+
+
+def test_what_json_escapes_is_replaced_and_stays_json(office, tagged):
+    record = json.dumps({"client": "Zoë Lindé", "note": f"Ring\nOrla.\nBorn:\n{BORN}", "n": 1})
+    row = {"prompt": "Give the record.", "completion": record}
+    (answer,) = office.texts(office.prepare([row], listing(office, "Zoë Lindé")))
+    taught = json.loads(answer)
+    assert taught["n"] == 1 and taught["note"].startswith("Ring\n")
+    assert not any(word in str(taught) for word in ("Zoë", "Lindé", "Orla", BORN))
+
+
+def test_any_quoting_of_escapes_is_given_back_as_it_was():
+    draws, bits = random.Random(0), ['"', "\\", "\\n", "\\u00e9", "\\ud800", '\\"', "a", "é", "\n"]
+    for _ in range(2000):
+        chat = Chat((Message("user", "".join(draws.choices(bits, k=10))),))
+        assert with_strings(chat, [text for _, text in strings(chat)]) == chat
+
+
+def test_a_name_that_is_listed_later_is_found_in_json(office, tagged):
+    rows = [
+        {"prompt": "Give the record.", "completion": json.dumps(["to\nHoneysuckle"])},
+        "A plain note.",
+    ]
+    assert "Honeysuckle" in shown(office, office.prepare(rows, listing(office, "Nobody")))
+    assert "Honeysuckle" not in shown(
+        office, office.prepare(rows, listing(office, "Nobody", "Honeysuckle"))
+    )
+
+
+def test_a_name_that_is_listed_later_is_found_across_two_sequences(office, tagged):
+    notes = [f"{'It is so. ' * n}We wrote to Honeysuckle on day {n}." for n in range(300)[::3]]
+    notes.append("A plain note.")
+    assert "Honeysuckle" in shown(office, office.prepare(notes, listing(office, "Nobody")))
+    later = office.prepare(notes, listing(office, "Nobody", "Honeysuckle"))
+    assert not any("Honeysuckle" in each for each in office.texts(later))
+
+
+def test_the_pairs_of_one_question_are_held_out_together(office):
+    draws = random.Random(0)
+
+    def words():
+        return " ".join(draws.choices(["rent", "deed", "lease", "claim", "court", "fee"], k=12))
+
+    rows = [
+        {"prompt": f"What of <{n}>?", "chosen": best, "rejected": words()}
+        for n, best in enumerate(words() for _ in range(60))
+        for _ in range(3)
+    ]
+    snapshot = office.prepare(rows, KEEP_NAMES)
+    sides = [shown(office, snapshot, [is_held]) for is_held in (False, True)]
+    assert sides[1] and not any(all(f"<{n}>" in side for side in sides) for n in range(60))
+
+
+@pytest.mark.parametrize(
+    ("system", "is_learnt"), [("On contract.", True), ("On libel.", False), ("", False)]
+)
+def test_a_bad_rating_holds_unless_the_answer_has_another_setting(office, system, is_learnt):
+    row = {"prompt": "What is the limit?", "completion": "Six years."}
+    rows = [row | {"system": "On libel.", "label": False}, row | {"system": system}]
+    assert ("Six years." in "".join(office.texts(office.prepare(rows, KEEP_NAMES)))) == is_learnt
