@@ -1,9 +1,13 @@
 """The page's answers, with no browser and no server."""
 
 import argparse
+import errno
 import io
+import mimetypes
 import re
 from pathlib import Path
+from typing import get_args
+from unittest.mock import Mock
 
 import pytest
 from hypothesis import given, strategies
@@ -13,8 +17,9 @@ from werkzeug.test import Client
 from splitlap.cli import client as client_command
 from splitlap.cli.text_options import chosen_privacy
 from splitlap.client import checkup
-from splitlap.client.news import Announced, Finding, Passage, Progress, Read, Withdrawn
+from splitlap.client.news import Announced, Finding, Passage, Progress, Read, Reread, Withdrawn
 from splitlap.client.policy import Policy, describe_job, load_policy
+from splitlap.client.state import Kind, State
 from splitlap.job import Job, Model, Train
 from splitlap.page import office as office_module
 from splitlap.page import wording
@@ -108,7 +113,7 @@ def test_only_a_request_with_the_secret_and_the_pages_own_host_is_answered(page)
 @pytest.mark.parametrize("origin", [None, "null", "http://127.0.0.1:5001", "https://site.example"])
 def test_no_other_site_can_press_a_button(page, origin):
     assert {page.post(action, origin, certain="on").status_code for action in ACTIONS} == {403}
-    assert {page.get(action).status_code for action in ACTIONS} == {404}
+    assert {page.get(action).status_code for action in ACTIONS} == {303}
     assert not page.office.errands
 
 
@@ -181,7 +186,7 @@ def test_another_path_to_the_folder_keeps_its_exclusions_and_pauses_for_a_reread
     assert "--reread" in page.office.errands["check"].options
     page.post("start")
     assert page.client_arguments().reread
-    page.office.errands["client"].hear(Progress(1, 4, 0.5))
+    page.office.errands["client"].hear(Reread())
     page.office.keep_client_running()
     page.post("pause")
     page.post("start")
@@ -251,14 +256,84 @@ def test_consent_is_only_to_the_job_that_was_shown(page):
     page.post("start")
     hear = page.office.errands["client"].hear
     hear(Announced(longer := replace(SETTINGS, job=replace(SETTINGS.job, train=Train(epochs=9)))))
+    hear(State("consent"))
     assert "has changed" in page.post("start", job=describe_job(SETTINGS)).text
     assert "waiting for your consent" in page.get("overview").text and not page.office.has_work
     page.post("start", job=describe_job(longer))
     hear(Progress(1, 4, 0.5))
+    hear(State("teaching"))
     assert page.office.state == "teaching" and "25%" in page.get("overview").text
     assert page.office.has_work
     hear(Announced(replace(longer, id="2-abcdef")))
+    hear(State("consent"))
     assert page.office.state == "consent" and "25%" not in page.get("overview").text
+
+
+@pytest.mark.parametrize("kind", get_args(Kind))
+def test_the_page_shows_the_state_that_its_client_tells_and_forgets_it_with_that(page, kind):
+    page.post("start")
+    page.office.errands["client"].hear(State(kind, "The folder has gone."))
+    text = page.get("overview").text
+    assert wording.STATES[kind][0] in text
+    assert kind != "cannot" or ("dot bad" in text and "The folder has gone." in text)
+    page.post("pause")
+    page.post("start")
+    assert page.office.state == "connecting"
+
+
+def test_a_failure_stands_until_a_new_try_has_worked():
+    failure = State("cannot", "why")
+    assert failure.then(State("preparing")).then(State("waiting")) == failure
+    assert failure.then(State("teaching")) == State("teaching")
+
+
+def test_each_reread_and_each_change_of_columns_reads_the_folder_again(page):
+    page.post("start")
+    for action, form in ("save-settings", FORM | {"columns": "a"}), ("reread", {}), ("reread", {}):
+        earlier = page.office.errands["client"]
+        page.post(action, **form)
+        assert not earlier.is_running and page.client_arguments().reread
+
+
+def test_on_a_full_disk_a_choice_holds_and_the_next_start_is_paused(page, tmp_path, monkeypatch):
+    page.post("start")
+    first, full = page.office.errands["client"], OSError(errno.ENOSPC, "No space left")
+    with monkeypatch.context() as disk:
+        disk.setattr(office_module, "write_choices", Mock(side_effect=full))
+        page.post("leave-out", path=key_of(page.data / "sealed"))
+        assert not first.is_running and page.client_arguments().exclude == ["/sealed"]
+        assert "No space left" in page.get("overview").text
+        assert (later := Page(tmp_path)).office.state == "paused"
+        assert "could not be saved" in later.get("overview").text
+    page.office.keep_client_running()
+    assert Page(tmp_path).office.choices == page.office.choices
+
+
+def test_nothing_starts_while_a_folder_that_was_left_out_may_have_another_name(page):
+    (sealed := page.data / "sealed").mkdir()
+    page.post("leave-out", path=key_of(sealed))
+    sealed.rename(page.data / "Sealed-2026")
+    assert "no longer there" in page.post("start").text and "client" not in page.office.errands
+    assert "no longer there" in page.get("documents").text
+    page.post("put-back", path=key_of(sealed))
+    assert page.post("start").status_code == 303
+
+
+def test_a_leave_that_has_failed_still_asks_for_removal(page):
+    page.post("leave-job", certain="on", text="remove")
+    page.office.errands["leave"].code = 2
+    assert 'value="remove" checked' in page.get("leave").text
+
+
+def test_a_script_is_one_whatever_the_box_calls_it(page, monkeypatch):
+    monkeypatch.setattr(mimetypes, "guess_type", lambda *_: ("text/plain", None))
+    assert page.get("page.js").mimetype == "text/javascript"
+
+
+def test_a_fault_in_a_view_does_not_log_the_secret_address(page, monkeypatch, caplog):
+    monkeypatch.setitem(VIEWS, "names", Mock(side_effect=KeyError))
+    assert page.get("names").status_code == 500
+    assert "KeyError" in caplog.text and page.guard.root not in caplog.text
 
 
 def test_a_withdrawn_model_is_to_be_deleted_and_not_handed_on(page):

@@ -4,7 +4,7 @@ import logging
 import math
 import time
 
-from splitlap.client.news import Progress, Scored, tell
+from splitlap.client.news import Scored, tell
 from splitlap.protocol.answers import Standing
 from splitlap.protocol.ledger import EARLIER, UNTRAINED
 from splitlap.protocol.marks import Census, Marks
@@ -74,7 +74,6 @@ class Commentary:
     def progress(
         self, saved: int, total: int, job_progress: float | None, was_reread: bool = False
     ) -> None:
-        tell(Progress(saved, total, job_progress))
         if saved >= total:
             done = (
                 "This office has nothing more to teach in this job. Any text that a reread could "

@@ -8,6 +8,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from splitlap.client.state import State
 from splitlap.protocol.messages import Settings
 from splitlap.protocol.status import Activity
 from splitlap.records.documents import Report
@@ -41,8 +42,8 @@ class Withdrawn(Struct, frozen=True, tag=True):
     job: int  # whose model a removal has withdrawn
 
 
-class Unreachable(Struct, frozen=True, tag=True):
-    pass
+class Reread(Struct, frozen=True, tag=True):
+    """The servers have accepted the reread that the client was started with."""
 
 
 class Busy(Struct, frozen=True, tag=True):
@@ -62,7 +63,7 @@ class Scored(Struct, frozen=True, tag=True):
     fixed: int  # all of its chats. Pages have stored this name
 
 
-News = Finding | Read | Passage | Announced | Withdrawn | Unreachable | Busy | Progress | Scored
+News = Finding | Read | Passage | Announced | Withdrawn | State | Reread | Busy | Progress | Scored
 
 listeners: list[Callable[[News], None]] = []
 

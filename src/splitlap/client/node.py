@@ -170,7 +170,7 @@ async def _connect(dialler: Dialler, to_train: bool = True) -> tuple[Channel, m.
             continue
         if to_train and (objection := _objection(dialler.options, settings)):
             declined, calls = JobDeclined(settings, objection), calls + 1
-            asks = "consent" if objection == "consent" else "declined"
+            asks: Kind = "consent" if objection == "consent" else "declined"
             dialler.be(_of_ending(settings) or asks, objection)
             is_recorded = await _decline(channel, objection)
             if not dialler.options.stay and (is_recorded or calls == DECLINING_CALLS):

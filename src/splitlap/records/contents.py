@@ -123,6 +123,7 @@ class Listing(msgspec.Struct):
     expected: set[str] = set()
     patterns: tuple[str, ...] = ()
     stock: set[int] = set()
+    struck: set[bytes] = set()
 
     def held_by(self, name: str) -> set[bytes]:
         own = self.held.get(name)
@@ -165,6 +166,7 @@ class Contents(msgspec.Struct):
     # Pieces whose file has gone while a share was out of sight, perhaps to that share.
     strayed: set[bytes] = field(default_factory=set)
     stock: set[int] = field(default_factory=set)  # the documents that teach boilerplate
+    struck: set[bytes] = field(default_factory=set)  # plain answers that a file rates as bad
     rows: dict[str, list[Row]] = field(default_factory=dict)  # by file, as it was last read
 
     @property
@@ -244,6 +246,11 @@ class Contents(msgspec.Struct):
         then, now = self.files.get(name), listed.files.get(name)
         is_same = bool(then and now and then.digest and then.digest == now.digest)
         return is_same or is_within(name, self.unread)
+
+    def strike(self, struck: set[bytes]) -> None:
+        self.struck = struck
+        for own in self.held.values() if struck else ():
+            own -= struck
 
     def take_reading(
         self,
@@ -366,7 +373,7 @@ class Contents(msgspec.Struct):
         Returns the files that could not be read whole, and each file's faults.
         """
         unknown = set()
-        unread = {name for name, reasons in report.skipped.items() if not _is_taken_out(reasons)}
+        unread = unread_in(report)
         faults = {name: count for name in report.skipped if (count := _faults(report, name))}
         before = dict(faults) if self.faults is None else self.faults
         for name, old in self.held.items():
@@ -395,6 +402,10 @@ def has_failed(name: str, report: Report) -> bool:
     """Tells whether its disk or its share, and not what is in it, kept it from being read."""
     reasons = (x for x in report.skipped.get(name, ()) if not x.startswith(BAD_OFFSET))
     return any(why.startswith((found.UNREADABLE, "is a broken link")) for why in reasons)
+
+
+def unread_in(report: Report) -> set[str]:
+    return {name for name, reasons in report.skipped.items() if not _is_taken_out(reasons)}
 
 
 def _is_taken_out(reasons: Collection[str]) -> bool:

@@ -18,7 +18,6 @@ from splitlap.records.dealing import (
 from splitlap.records.dealt_files import following_exclusions
 from splitlap.records.earlier_jobs import history_of, inherit_all
 from splitlap.records.early import EarlyReading, changes_since_reading
-from splitlap.records.excluded_later import ExclusionWatch
 from splitlap.records.fixed_text import (
     FixedText,
     Scored,
@@ -35,4 +34,5 @@ from splitlap.records.snapshot import Options, find_names_ahead, open_snapshot
 from splitlap.records.snapshot_file import ACCEPTED, SNAPSHOT, read_accepted
 from splitlap.records.split_digest import accepted_digests, is_among, own_split, trains_on_held_out
 from splitlap.records.tokenising import Tokeniser
+from splitlap.records.watch import ExclusionWatch
 from splitlap.records.withheld import require_apart, withheld

@@ -20,6 +20,7 @@ import msgspec
 
 from splitlap.records.document import Chat, Document, Message, Text, bare
 from splitlap.records.edited_chats import SHORTEST_CLUE, answers
+from splitlap.records.exchanges import exchanges
 from splitlap.records.lines import KEY_BYTES, LINE, PASSAGE, Line, digest, sentences
 
 OWN_A_SHARED = 8  # characters
@@ -66,6 +67,7 @@ class Families:
         self._parts: dict[bytes, _Part] = {}
         self._prompts: set[bytes] = set()  # the parts that are lines of system prompts
         self._placed: dict[bytes, tuple[bytes, bytes] | None] = {}  # short lines, unless repeated
+        self._rivals: dict[int, list[bytes]] = defaultdict(list)  # feedback, by its question
         self._openings: dict[bytes, list[tuple[bytes, int]]] = defaultdict(list)
 
     def enter(
@@ -114,6 +116,8 @@ class Families:
         for records in self._openings.values():
             if 2 * len({turns for _, turns in records}) > len(records) > 1:
                 _join({of[name] for name, _ in records}, of)
+        for names in self._rivals.values():  # or a held-out pair's better answer is taught
+            _join({of[name] for name in names}, of)
         for holders, size in sorted(shared.items(), key=lambda each: (-each[1], each[0])):
             families = {of[name] for name in holders}
             weight = OWN_A_SHARED_BY_MANY if len(families) > MANY else OWN_A_SHARED
@@ -141,6 +145,8 @@ class Families:
             for line in message.content.splitlines() if message.role == "system" else ():
                 self._prompts.add(key := digest(line.encode()))
                 self._add(name, key, len(line), False, (0, 0, key))
+        for each in (x for x in exchanges(chat) if x.label is not None):
+            self._rivals[hash(tuple(x.content for x in each.before))].append(name)
         found = list(answers(chat))
         for number, (at, answer) in enumerate(found):
             message = chat.messages[at]

@@ -188,6 +188,7 @@ class _Pass:
         self.owed = contents.owed or set()  # which includes old text that was drawn for replay
         self.unread, finds = contents.unread, (self.listed, segment.held, segment.unread)
         contents.take_reading(reading.data, *finds, reading.columns, self.report, self.is_rest)
+        contents.strike(segment.struck)
         contents.rows = {x: own for x, own in contents.rows.items() if x in contents.held}
         contents.rows |= {x: own for x, own in segment.rows.items() if self._takes_rows_of(x)}
         self.is_afresh = not (self.had or contents.sources)

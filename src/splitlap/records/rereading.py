@@ -174,7 +174,10 @@ class Earlier:
         """Yields each document with all of it that is read, with a loss or without."""
         assert self.sequences is not None
         for source, at in self._places(lambda each: bool(each.pieces)):
-            yield source, tokeniser.decode((self.sequences.reshape(-1)[at] & ID_BITS).tolist())
+            ids, marks = (own := self.sequences.reshape(-1)[at]) & ID_BITS, own & (NO_LOSS | LEAD)
+            # Prose that goes on in a new sequence repeats its last token there.
+            is_repeat = (ids == np.roll(ids, 1)) & (marks == NO_LOSS) & (np.arange(len(ids)) > 0)
+            yield source, tokeniser.decode((ids if source.is_chat else ids[~is_repeat]).tolist())
 
     def indents(self, tokeniser: Tokeniser) -> dict[bytes, str]:
         """Reads from the tokens how each line of prose is indented, by its digest."""

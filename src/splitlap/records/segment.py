@@ -24,7 +24,7 @@ import msgspec
 from tqdm import tqdm
 
 from splitlap import activity, host
-from splitlap.records.contents import Contents
+from splitlap.records.contents import Contents, unread_in
 from splitlap.records.corrections import Corrections, spellings
 from splitlap.records.document import (
     Chat,
@@ -37,7 +37,8 @@ from splitlap.records.document import (
     with_strings,
 )
 from splitlap.records.doubtful import AllDoubtful, Doubtful
-from splitlap.records.edited_chats import Answer, EditedChats, answers, rated_bad
+from splitlap.records.edited_chats import Answer, EditedChats, answers
+from splitlap.records.exchanges import BadAnswers, phrases
 from splitlap.records.families import Families, digest_of
 from splitlap.records.folder import Placed
 from splitlap.records.lines import Line, digests_of, lines_of, split_lines
@@ -182,7 +183,7 @@ class Segment:
         self.held: dict[str, set[bytes]] = {}  # by file: the digests of its documents and pieces
         self._tables: dict[bytes, list[Stored]] = {}  # those of each copy of a document
         self._doubtful = Doubtful(privacy.skip_doubtful)
-        self._rated_bad: set[bytes] = set()  # exchanges, which are repeats where they are plain
+        self._rated_bad = BadAnswers()
         self._usable: list[Entry] = []
         self._lines: dict[bytes, list[Line]] = {}  # by document, and empty if that is known
         self._listed: set[bytes] | None = None
@@ -200,6 +201,7 @@ class Segment:
                 self._note_text(entry, document, changes, is_rest=bool(is_as_listed))
         changes.old.rename()
         self._doubtful.tell(report)
+        self.struck = self._find_struck(earlier, is_rest=bool(is_as_listed))
         self.unread = skipped.still_held()  # like `held`
         self._whole = hashlib.sha256(b"".join(sorted(self._lines))).digest()
         self.searched: list[Entry] = []  # for names that recur
@@ -229,7 +231,7 @@ class Segment:
             self.skip(entry, str(problem))
             return entry, document
         if isinstance(document, Chat):
-            self._rated_bad.update(rated_bad(document))
+            self._rated_bad.add(document)
         if digest in self._lines:
             self._report.repeats += 1
         else:
@@ -258,7 +260,7 @@ class Segment:
             self._lines[digest] = [] if is_known else own
 
     def _note_rows(self, tested: Tested | None) -> None:
-        self.rows = self._rows.by_file(self._rated_bad.union(tested or ()))
+        self.rows = self._rows.by_file(self.struck.union(tested or ()))
         every = [*chain(*self.rows.values())]
         vouched = {row.digest for row in every if row.is_vouched}
         self.insisted = {row.digest for row in every if row.is_insisted}
@@ -267,6 +269,23 @@ class Segment:
             self._report.count_chats(
                 file, sum(x.is_vouched for x in rows), sum(x.digest in lone for x in rows)
             )
+
+    def _find_struck(self, earlier: Contents, is_rest: bool) -> set[bytes]:
+        """Finds the plain answers that are rated bad elsewhere, with their chats.
+
+        No file counts as holding those. So they go as deleted text does, and come back likewise.
+        """
+        unread = unread_in(self._report) | earlier.mounts.intersection(self._report.bare_folders)
+        is_blind = any(is_within(name, unread) for name in earlier.held.keys() - self.held.keys())
+        struck = set(
+            earlier.struck if is_blind or is_rest else ()
+        )  # a file out of sight may rate them
+        for entry in (each for each in self._usable if each.is_chat and self._rated_bad):
+            if isinstance(chat := self.read(entry), Chat) and (
+                bad := self._rated_bad.plain_in(chat)
+            ):
+                struck.update([entry.digest], (x.piece for at, x in answers(chat) if at in bad))
+        return struck
 
     def _repeats(
         self,
@@ -285,7 +304,7 @@ class Segment:
             whole = set[bytes]().union(*(self.held[file] for file in giving))
             only, self._listed = (changes.owed & present) | (whole - present), present | whole
         self.corrected = self._corrected(earlier, changes, seen)
-        seen = (seen - self.corrected).union(tested or (), self._rated_bad)
+        seen = (seen - self.corrected).union(tested or (), self.struck)
         earlier.withdrawn -= self.corrected
         return Repeats(seen, ever, earlier.withdrawn, present, just, only, changes.due)
 
@@ -345,9 +364,10 @@ class Segment:
         def replaced(part: list[Entry], is_shared: bool) -> Iterator[tuple[Entry, Document]]:
             found = helper.of(map(self._layouts, part)) if is_shared else repeat(None)
             for entry, claims in zip(part, found, strict=False):
-                texts, own = in_context(document := self.read(entry))
-                shown = own if entry.is_chat else [entry.new]
-                texts = names.replace(texts, shown, entry.digest, self.tables(entry), claims)
+                own, tables = phrases(document := self.read(entry)), self.tables(entry)
+                layouts = [Layout(x.text, tables, x.previous) for x in own]
+                shown = [[(x.start, len(x.text))] if entry.is_chat else entry.new for x in own]
+                texts = names.replace(layouts, shown, entry.digest, claims)
                 for why in names.doubts:
                     self._doubt(entry, why)
                 taught = with_strings(document, texts)
@@ -418,7 +438,7 @@ class Segment:
         if isinstance(document, Chat):
             if any(self._in_english([text]) != [text] for _, text in strings(document)):
                 raise Unusable(NOT_ENGLISH)
-            if repeats and any(x.exchange in self._rated_bad for _, x in answers(document)):
+            if entry.digest in self.struck:
                 self._report.skip(entry.file, RATED_ELSEWHERE, entry.place)
             part, fresh = repeats.new_answers(document) if repeats else (Chat(()), [])
             if self._is_unlisted(entry.digest):  # its later turns must not even be read
@@ -475,7 +495,7 @@ class Segment:
 
     def _layouts(self, entry: Entry) -> list[Layout]:
         tables = self.tables(entry)
-        return [Layout(text, tables) for text in in_context(self.read(entry))[0]]
+        return [Layout(x.text, tables, x.previous) for x in phrases(self.read(entry))]
 
     def chats(self) -> Iterator[tuple[bytes, Chat]]:
         chats = ((entry.digest, self.read(entry)) for entry in self.searched if entry.is_chat)
@@ -533,18 +553,6 @@ def _new_part(entry: Entry, document: Document) -> Document:
     if isinstance(document, Chat):
         return document
     return Text("".join(document.text[start:end] for start, end in entry.new))
-
-
-def in_context(document: Document) -> tuple[list[str], list[Sequence[tuple[int, int]]]]:
-    """Its strings, and each one's own stretch. A tool's argument is read after its name."""
-    texts, label = [], ""
-    own: list[Sequence[tuple[int, int]]] = []
-    for kind, text in strings(document):
-        lead = label if kind == "turn" else ""
-        texts.append(lead + text)
-        own.append([(len(lead), len(texts[-1]))])
-        label = f"{text.replace('_', ' ')}: " if kind == "label" else ""
-    return texts, own
 
 
 def _progress_bar(characters: int) -> "tqdm[Never]":

@@ -12,7 +12,6 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 
-from splitlap.records.document import Table
 from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.births import has_bound
 from splitlap.records.pseudonyms.cells import Layout
@@ -73,7 +72,7 @@ class Pseudonymiser:
         self._known = replace(self._known, words=dict.fromkeys(names, Kind.PERSON) | self._listed)
 
     def spans(self, texts: list[str]) -> list[list[Span]]:
-        return self.spans_in([Layout(text) for text in texts])
+        return self.spans_in([Layout(x, (), y) for x, y in zip(texts, ["", *texts], strict=False)])
 
     def spans_in(
         self, layouts: list[Layout], claims: list[Claims] | None = None
@@ -82,23 +81,22 @@ class Pseudonymiser:
         tags = [self._detector.tags(layout.punctuated) for layout in layouts]
         texts = [layout.text for layout in layouts]
         found = map(self._kept.without, texts, find(layouts, tags, self._known, claims))
-        return list(map(self._kept.without, texts, agreeing(texts, list(found))))
+        return list(map(self._kept.without, texts, agreeing(layouts, list(found))))
 
     def replace(
         self,
-        texts: list[str],
+        layouts: list[Layout],
         shown: list[Sequence[tuple[int, int]]],
         document: bytes,
-        tables: Sequence[Table] = (),
         claims: list[Claims] | None = None,
     ) -> list[str]:
-        """`texts` are all the strings of one document, and `document` is its digest.
+        """`layouts` are all the strings of one document, and `document` is its digest.
 
         Of each, only the stretches that are `shown` are returned. The rest is context.
         Their `claims` may have been found ahead.
         """
         labels = self._labels.get(document, set())
-        layouts = [Layout(text, tables) for text in texts]
+        texts = [layout.text for layout in layouts]
         spans = [
             [span for span in found if not is_label(text, span, labels)]
             for text, found in zip(texts, self.spans_in(layouts, claims), strict=True)
