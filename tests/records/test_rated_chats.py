@@ -498,3 +498,15 @@ def test_exports_of_anything_llm_are_read_with_their_ratings(name):
     answers = {WRONG: "BAD", RIGHT: "GOOD", "Soon.": "--"}
     rows = [{"prompt": "Due?", "response": x, "rating": answers[x]} for x in answers]
     assert read(*rows, name=name) == ([f"-{WRONG}", f"+{RIGHT}", "Soon."], [], [])
+
+
+def test_prose_and_answers_beside_a_note_are_named():
+    row = {
+        "id": 4,
+        "text": "A call.",
+        "response": "Soon.",
+        "advice": "We told her to write to him.",
+    }
+    assert read(row) == (["A call."], [], ["response", "advice"])
+    faq = {"question": "Due?", "answer": "Soon.", "notes": ""}
+    assert read(faq, name="a.csv", columns=["Notes"]) == ([], [], ["answer"])

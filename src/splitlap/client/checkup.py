@@ -242,7 +242,7 @@ def _files(options: OfficeOptions, model: Path, job: Job, codec: Codec) -> tuple
     text = f"{steps:,} steps, which send about {up:,.1f} MB and receive {down:,.1f} MB."
     if changes := outdated(options, snapshot) if kept else "":
         text = f"{changes} It has {text}"
-    elif changes := "" if kept else _unseen_by_client(options):
+    elif changes := _unseen_by_client(options) if options.reread or not kept else "":
         text = f"{changes} It would then have {text}"
     skipped = Counter(why for reasons in snapshot.report.skipped.values() for why in reasons)
     for why, files in skipped.items():

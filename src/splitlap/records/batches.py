@@ -1,6 +1,7 @@
 """An office's text, tokenised once, so that a micro-batch's index always means the same tokens."""
 
 import hashlib
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
@@ -95,6 +96,7 @@ class Snapshot:
         self.replaced: Counter[tuple[str, str]] = Counter()
         self.altered: dict[str, list[str]] = {}  # likewise: those of each plain chat, by its place
         self.lots: list[bytes] = []  # of each added document's family; not stored either
+        self.drawn: set[int] = set()  # the documents of the rows that it has given out
         self.is_fresh = False  # just made, with no usable one before it
         self._parts = manifest.training, *manifest.later
         again = self.recipe.chat_epochs - 1
@@ -300,7 +302,10 @@ class Snapshot:
             return True  # it cannot tell all that the office vouches for
         if self.report.waiting:
             return True  # the ledger may have shown since that it was never learnt
-        chosen = self.manifest.read_listing().columns if self.manifest.contents else columns
+        listing = self.manifest.read_listing() if self.manifest.contents else None
+        if listing and listing.struck and listing.excluded:
+            return True  # what has been withdrawn may have rated an answer as bad
+        chosen = listing.columns if listing else columns
         return tuple(chosen) != tuple(columns) or bool(self.differences(data, node_dir, exclude))
 
     def note_accepted(self, job_dir: Path) -> None:
@@ -397,7 +402,10 @@ class Snapshot:
         return self._held_at[index * size : (index + 1) * size]
 
     def _tokens(self, rows: packing.Indices) -> Tokens:
-        sequences = [*map(self._sequence, rows)]
+        sequences, spans = [*map(self._sequence, rows)], self.manifest.owners()
+        for first, sequence in zip(rows * self.rows.shape[1], sequences, strict=True):
+            edges = (bisect_left(spans[:, 1], at) for at in (first, first + len(sequence)))
+            self.drawn.update(spans[slice(*edges), 0].tolist())
         width = max(map(len, sequences), default=self.rows.shape[1])
         tokens = np.full((self.recipe.micro_batch, width), NO_LOSS)
         for row, sequence in zip(tokens, sequences, strict=False):

@@ -30,14 +30,15 @@ _tables: WeakKeyDictionary[Snapshot, "ChatTable"] = WeakKeyDictionary()
 
 def chats_of(snapshot: Snapshot) -> "ChatTable":
     if snapshot not in _tables:
-        _tables[snapshot] = ChatTable(snapshot.manifest, snapshot.rows)
+        _tables[snapshot] = ChatTable(snapshot.manifest, snapshot.rows, snapshot.drawn)
     return _tables[snapshot]
 
 
 class ChatTable:
     """Numbers the examples that still have an answer, whether they are taught or held out."""
 
-    def __init__(self, manifest: Manifest, rows: Tokens) -> None:
+    def __init__(self, manifest: Manifest, rows: Tokens, drawn: set[int]) -> None:
+        self._drawn = drawn
         self._manifest, self._tokens, self.width = manifest, rows.reshape(-1), rows.shape[1]
         self.micro_batch, found = manifest.recipe.micro_batch, [np.zeros((5, 0), np.int64)]
         for part in (x for x in (manifest.training, manifest.held_out, *manifest.later) if x.chats):
@@ -156,6 +157,7 @@ class ChatTable:
             if not rows or self.lengths[[*rows[-1], example]].sum() > self.width:
                 rows.append([])
             rows[-1].append(example)
+            self._drawn.add(int(self.documents[example]))
         shape = self.micro_batch, max([2, *(self.lengths[row].sum() for row in rows)])
         tokens, owners = np.full(shape, NO_LOSS), np.full(shape, NOBODY)
         for at, row in enumerate(rows):

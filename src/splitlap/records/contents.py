@@ -17,7 +17,8 @@ from msgspec import field
 
 from splitlap.records.edited_chats import Answer
 from splitlap.records.folder import NO_TEXT, ONLY_QUOTES, list_files
-from splitlap.records.formats import found, json, mail
+from splitlap.records.formats import found, html, json, mail
+from splitlap.records.formats.colours import COVERED
 from splitlap.records.formats.delimited import MIXED, STRAY_QUOTE
 from splitlap.records.formats.guard import TOO_HARD
 from splitlap.records.formats.plain import LONG_LINE
@@ -49,7 +50,15 @@ from splitlap.text import counted
 
 UNMOUNTED = "is empty, where a disk or share was mounted; mount it again, or remove the folder"
 # A file that gives nothing for one of these reasons was read, and its author took the text out.
-TAKEN_OUT = NO_TEXT, NO_NOTES, ONLY_QUOTES, found.CONCEALED, mail.DELETED, *NOT_TO_LEARN
+TAKEN_OUT: tuple[str, ...] = (
+    NO_TEXT,
+    NO_NOTES,
+    ONLY_QUOTES,
+    found.CONCEALED,
+    mail.DELETED,
+    *NOT_TO_LEARN,
+)
+TAKEN_OUT += COVERED, html.CROSSED, html.LINKED
 # These begin the reasons for which a sheet, a page or many rows can be there and yet unread.
 # A missing field is none of them, since an export may leave out one that was cleared.
 FAULTS = (
@@ -166,6 +175,7 @@ class Contents(msgspec.Struct):
     # Pieces whose file has gone while a share was out of sight, perhaps to that share.
     strayed: set[bytes] = field(default_factory=set)
     stock: set[int] = field(default_factory=set)  # the documents that teach boilerplate
+    top: bytes = b""  # the folder's own path; release 0.5.0 kept none
     struck: set[bytes] = field(default_factory=set)  # plain answers that a file rates as bad
     rows: dict[str, list[Row]] = field(default_factory=dict)  # by file, as it was last read
 
@@ -266,6 +276,9 @@ class Contents(msgspec.Struct):
 
         Text that is owed and was not found stays so while a file that may hold it cannot be read.
         """
+        if not is_rest and self.top != (top := os.fsencode(os.path.abspath(data))):
+            self.mounts -= {TOP} if self.top else set()  # another folder is no share that is down
+            self.top = top
         files, held, away = dict(listed.files), dict(found), self._away(data, listed, report)
         unknown, faults = self._keep_unknown(files, held, in_skipped_rows, columns, report)
         lacking = (self.owed or set()).difference(*found.values())

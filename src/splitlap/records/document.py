@@ -23,6 +23,7 @@ class Unusable(Exception):
     """A file or a part of one cannot be trained on. The reason never quotes its text."""
 
     cells: Any = None  # of skipped rows, as JSON nests them: a reread must not erase their text
+    chat: "Chat | None" = None  # with each answer that its row speaks against as a bad one
     passages: tuple[str, ...] = ()  # that a doubt is about, unless it is the whole document
 
 

@@ -74,6 +74,9 @@ class BadAnswers:
     def __init__(self) -> None:
         self._settings = defaultdict[int, set[frozenset[int]]](set)
 
+    def __bool__(self) -> bool:
+        return bool(self._settings)
+
     def add(self, chat: Chat) -> None:
         for each in exchanges(chat):
             if each.label is False:

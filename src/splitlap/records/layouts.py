@@ -119,12 +119,6 @@ CONTENTS |= {"text", "content", "value", "history", "tools", "functions", "tool_
 CONTENTS |= {"function_call", "name", *REJECTIONS}
 
 
-class RatedBad(Unusable):
-    """The row's last answer is not to be learnt, and is no feedback."""
-
-    chat = Chat(())  # with that answer as a bad one
-
-
 def names_a_document(names: Iterable[str]) -> bool:
     names = set(map(field_name, names))
     pair = (names & set(QUESTIONS) and names & set(ANSWERS)) or {"q", "a"} <= names
@@ -226,6 +220,26 @@ def from_fields(row: Row) -> Document | None:
     if first_of(fields, QUESTIONS):
         raise Unusable("has a prompt but no completion; add the answer")
     return None
+
+
+def objected(row: Row) -> Chat:
+    """The row's chat, in which each answer that is marked off, or may be, is a bad one."""
+
+    def is_open(judge: Callable[[Row, str], bool], fields: Row, answer: Message) -> bool:
+        with suppress(Unusable):
+            return judge(fields, answer.content)
+        return True
+
+    with suppress(Unusable):
+        turns = [*map(named, _turns(fields := meant(row)))]
+        said = [*map(_said, turns)]
+        own = [at for at, each in enumerate(said) if each.role == "assistant"]
+        bad = {at for at in own if is_open(is_rated_bad, turns[at], said[at])}
+        bad.update(at for at in own[-1:] if is_open(_is_marked_bad, fields, said[at]))
+        system = text_of(first_of(fields, SYSTEMS), "system")
+        marked = (replace(x, label=False) if at in bad else x for at, x in enumerate(said))
+        return Chat((*([Message("system", system)] if system else []), *marked))
+    return Chat(())
 
 
 def has_rejected(row: Row) -> bool:
@@ -450,9 +464,7 @@ def _as_rated(messages: list[Message], turns: list[Any], fields: dict[str, Any])
     if rated.label is False and 0 not in weights:
         before = [replace(x, weight=0) if x.learnt else x for x in before]  # as TRL has them
     elif _is_marked_bad(fields, answer.content):
-        problem = RatedBad(BAD_ANSWER)
-        problem.chat = Chat((*before, replace(answer, label=False)))
-        raise problem
+        raise Unusable(BAD_ANSWER)
     if weights - {1, None}:
         raise Unusable(ODD_WEIGHT)
     chosen = _last_said(first_of(fields, ["chosen"]))

@@ -45,6 +45,7 @@ from splitlap.records.withheld import Tested, withheld
 
 FIRST_PART = 2**20  # bytes to train on. Up to twice as many are not divided.
 LARGEST_SHARE = 1 / 8  # of a later part, which is otherwise as large as all before it
+SOME_NAMES = "some names"
 PARTLY_LEARNT = (
     "has lines that a lost snapshot taught in part, which `max_epochs` leaves to a later job"
 )
@@ -98,6 +99,7 @@ class Reading:
     columns: Sequence[str]
     on_progress: Callable[[], object]
     keeps_old: bool = False  # however little is new, when a file is first read in the job
+    mark: str = ""  # of the names that all of the text was searched for
     lots: list[bytes] = field(default_factory=list)  # of each added document's family
     replaced: Counter[tuple[str, str]] = field(default_factory=Counter)  # by kind and original
     altered: dict[str, list[str]] = field(default_factory=dict)  # as in `Segment`
@@ -218,6 +220,9 @@ class _Pass:
             contents.tested, contents.patterns = tested.mark, privacy.exclude
         names = set(name_keys(listed_names(privacy)))
         contents.names = names & contents.names if self.had else names
+        # The list may be edited during the search, or have been since an earlier part.
+        is_whole = privacy.keep_names or contents.names == names
+        reading.mark = privacy_mark(privacy) if is_whole else SOME_NAMES
         return tested
 
     def _still_learnt(self, spellings: dict[bytes, int]) -> set[bytes]:
@@ -372,7 +377,7 @@ class _Part:
             training,
             held_out,
             self.report,
-            privacy_mark(self.reading.privacy),
+            self.reading.mark,
             tokeniser.stops,
             lacks_history=split.lacks_history,
             longest_example=self.longest_example,

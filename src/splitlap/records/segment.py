@@ -11,7 +11,7 @@
 
 import hashlib
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from functools import partial
@@ -184,6 +184,7 @@ class Segment:
         self._tables: dict[bytes, list[Stored]] = {}  # those of each copy of a document
         self._doubtful = Doubtful(privacy.skip_doubtful)
         self._rated_bad = BadAnswers()
+        self._objected: dict[str, BadAnswers] = {}  # a mark that is no feedback holds in its file
         self._usable: list[Entry] = []
         self._lines: dict[bytes, list[Line]] = {}  # by document, and empty if that is known
         self._listed: set[bytes] | None = None
@@ -195,6 +196,8 @@ class Segment:
             on_progress()
             if isinstance(document, Unusable):
                 skipped.add(file, document)
+                if document.chat:
+                    self._objected.setdefault(file, BadAnswers()).add(document.chat)
                 self._doubtful.mark(file, place, document)
             else:
                 entry, document = self._enter(file, place, document, screen, changes)
@@ -280,11 +283,16 @@ class Segment:
         struck = set(
             earlier.struck if is_blind or is_rest else ()
         )  # a file out of sight may rate them
-        for entry in (each for each in self._usable if each.is_chat and self._rated_bad):
-            if isinstance(chat := self.read(entry), Chat) and (
-                bad := self._rated_bad.plain_in(chat)
-            ):
-                struck.update([entry.digest], (x.piece for at, x in answers(chat) if at in bad))
+        judges = defaultdict[bytes, list[BadAnswers]](list)
+        for file, objected in self._objected.items():
+            for digest in self.held.get(file, ()):
+                judges[digest].append(objected)
+        for entry in self._usable:
+            own = [*judges.get(entry.digest, ()), *filter(None, [self._rated_bad])]
+            if own and entry.is_chat and isinstance(chat := self.read(entry), Chat):
+                bad = set[int]().union(*(each.plain_in(chat) for each in own))
+                struck.update(x.piece for at, x in answers(chat) if at in bad)
+                struck.update([entry.digest] if bad else [])
         return struck
 
     def _repeats(

@@ -4,6 +4,7 @@ import json
 import random
 
 import pytest
+from snapshots import open_snapshot
 
 from splitlap.records.document import Chat, Message, strings, with_strings
 from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
@@ -91,3 +92,44 @@ def test_a_bad_rating_holds_unless_the_answer_has_another_setting(office, system
     row = {"prompt": "What is the limit?", "completion": "Six years."}
     rows = [row | {"system": "On libel.", "label": False}, row | {"system": system}]
     assert ("Six years." in "".join(office.texts(office.prepare(rows, KEEP_NAMES)))) == is_learnt
+
+
+@pytest.mark.parametrize("mark", [{"flagged": True}, {"rating": 1}])
+@pytest.mark.parametrize("order", [1, -1])
+def test_an_answer_that_is_marked_off_is_learnt_from_no_row_of_its_log(office, mark, order):
+    said = zip(["user", "assistant"] * 2, ["Due?", "In 90 days.", "Sure?", "In 21."], strict=True)
+    turns = [{"role": role, "content": text} for role, text in said]
+    rows = [{"messages": turns[:2]} | mark, {"messages": turns}]
+    assert [x.strip() for x in office.texts(office.prepare(rows[::order], KEEP_NAMES))] == [
+        "In 21."
+    ]
+
+
+@pytest.mark.parametrize("label", ["DateOfBirth", "dateofbirth", "ClientDOB", "childBirthDate"])
+def test_a_birth_is_known_by_a_label_whose_words_have_run_together(replace, label):
+    assert BORN not in replace(f"{label}: {BORN}") + replace(json.dumps({label: BORN}))
+
+
+def test_a_programs_own_words_are_no_names(replace):
+    texts = "getMatterStatus", "max_results", '{"RiskLevel": 1}', "Call calcInterest first."
+    assert replace(*texts) == "|".join(texts)
+    assert "Quillfeather" not in replace("callQuillfeather", '{"OrlaQuillfeather": 1}')
+
+
+def test_a_listed_client_goes_from_the_citation_of_her_own_case(replace):
+    cited = "It is reported as Quennell v Secretary of State [2021] EWCA Civ 123."
+    assert "Quennell" not in replace(f"Harriet Quennell won. {cited}", listed=["Harriet Quennell"])
+
+
+def test_a_name_that_is_listed_during_the_search_is_withdrawn_at_the_next_start(office, tagged):
+    privacy, data = listing(office, "Nobody"), office.write(["To Honeysuckle.", "A plain note."])
+
+    def list_it():
+        if tagged:
+            listing(office, "Nobody", "Honeysuckle")
+
+    where = data, office.folder / "node", office.model, office.job, 1
+    assert "Honeysuckle" in shown(
+        office, open_snapshot(*where, privacy=privacy, on_progress=list_it)
+    )
+    assert "Honeysuckle" not in shown(office, open_snapshot(*where, privacy=privacy))

@@ -1,10 +1,10 @@
-"""What the report says of a file's chats, beside the rows that are skipped.
+"""What the report says of a file's rows, beside the rows that are skipped.
 
 A field counts as read only if its text is found in the chat, or if it is a mark that was obeyed.
 So a new layout cannot drop one in silence.
 """
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from typing import Any
 
 from msgspec.structs import replace
@@ -13,7 +13,16 @@ from splitlap.records import layouts
 from splitlap.records.document import Chat, Unusable, strings, tidy
 from splitlap.records.excerpts import EXCERPTS, TEXTS, TITLES
 from splitlap.records.exchanges import BadAnswers
-from splitlap.records.fields import Row, first_of, is_filled, levels, named, unpacked, with_inner
+from splitlap.records.fields import (
+    Row,
+    first_of,
+    has_prose,
+    is_filled,
+    levels,
+    named,
+    unpacked,
+    with_inner,
+)
 from splitlap.records.formats.found import CHECK
 from splitlap.records.ratings import ROW_WEIGHTS, WEIGHTS, Rating, marks, weights_in
 
@@ -23,7 +32,7 @@ REJECTED = (
     "chosen one is learnt as a plain answer"
 )
 RATED_BAD = "has an answer that is marked as bad, which is left out; its other answers are learnt"
-UNREAD = "has fields beside its chats that are not read:"
+UNREAD = "has fields that are not read:"
 TOOLS = "tools", "functions"
 FRAMES = {"role", "from", "type", "tool_calls", "function_call", "enable_thinking", "masked"}
 WORDS = {*layouts.CONTENTS, *TEXTS, *TITLES, "doc_id", "tool_call_id"}
@@ -34,10 +43,12 @@ class ChatFile:
         self._unread: dict[str, None] = {}
         self._rated_bad = BadAnswers()
 
-    def note(self, problem: Unusable) -> None:
-        """A log with a row for each turn repeats a bad answer in the rows after it, unrated."""
-        if isinstance(problem, layouts.RatedBad):
+    def note(self, row: Row, problem: Unusable) -> Unusable:
+        """A log with a row for each turn repeats a bad answer in its other rows, unrated."""
+        if str(problem).startswith((*layouts.NOT_TO_LEARN, RATED_BAD)):
+            problem.chat = layouts.objected(row)
             self._rated_bad.add(problem.chat)
+        return problem
 
     def take(self, row: Row, chat: Chat) -> Iterator[Chat | Unusable]:
         """Yields the chat as it is to be learnt, and then what was left out of it."""
@@ -54,7 +65,16 @@ class ChatFile:
         self._rated_bad.add(chat)
         bad = sum(each.label is False for each in messages)
         if repeated or sum(map(layouts.is_rated_bad, _answers(fields))) > bad:
-            yield Unusable(RATED_BAD)
+            yield self.note(row, Unusable(RATED_BAD))
+
+    def note_prose(self, row: Row, text: str, known: Container[str]) -> None:
+        """Beside a note, only a field that has prose or an answer is worth naming."""
+        for name, value in named(row).items():
+            if name in known or name in self._unread or name == layouts.OUTER:
+                continue
+            is_lost = not (isinstance(value, str) and tidy(value).strip() in text)
+            if is_lost and is_filled(value) and (name in layouts.ANSWERS or has_prose(value)):
+                self._unread[name] = None
 
     def unread_fields(self) -> Iterator[Unusable]:
         if names := [f"`{name[:60]}`" for name in self._unread]:

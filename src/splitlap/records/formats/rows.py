@@ -8,7 +8,7 @@ from statistics import median_high
 import msgspec
 
 from splitlap.records import layouts
-from splitlap.records.document import DEALT, Chat, Unusable, field_name
+from splitlap.records.document import DEALT, Chat, Text, Unusable, field_name
 from splitlap.records.formats.chat_file import ChatFile
 from splitlap.records.formats.found import CHECK, Found, damage
 
@@ -54,12 +54,14 @@ def documents(rows: Iterable[Placed], columns: Sequence[str]) -> Iterator[Found]
             found = row if isinstance(row, Unusable) else read(row)
             if isinstance(found, Chat) and isinstance(row, Mapping):
                 yield from ((place, each) for each in chats.take(row, found))
-            elif found:
+                continue
+            if isinstance(row, Mapping):
+                chats.note_prose(row, found.text if isinstance(found, Text) else "", remarks)
+            if found:
                 yield place, found
         except Unusable as problem:
-            chats.note(problem)
             problem.cells = row
-            yield place, problem
+            yield place, chats.note(row, problem) if isinstance(row, Mapping) else problem
     yield from ((None, each) for each in chats.unread_fields())
 
 

@@ -31,6 +31,8 @@ SURE, LIKELY, PLAUSIBLE, POSSIBLE, FAINT = 90, 50, 35, 10, 2  # percent
 MOST_PIECES = 4  # of a word that is too wide for its cell
 NO_TAG = Tag(0, 0, 0, 0, 0, False)
 JOINED = re.compile(r"[-'\u2019]|[ \n]| {2}")
+# A word in camel case with no capital, or else a key, or all of a string.
+CODE = re.compile(r'\b[a-z]++[A-Z][A-Za-z]*+\b|(?<=")\w++(?=" ?:)|\A[a-z]\w*+\Z')
 AFTER_SHORT_FORM = re.compile(r"\.?[ \n]?")
 IN_FIRM = re.compile(r"[-'\u2019]|,? |\. | ?& ?")
 # These are names far less often than they are words, so they need the detector's word for it.
@@ -74,6 +76,7 @@ class Word:
     before: "Word | None"
     kind: Kind | None = None
     names_case: bool = False  # as the short name of one that the document cites
+    is_code: bool = False  # a program's own, such as a tool's name. It is not guessed at
     may_be_piece: bool = False  # of one word with the one before, which filled its cell's line
 
     @property
@@ -135,15 +138,17 @@ def find(
     everything = [word for string in strings for word in string]
     _note_short_names(texts, strings)
     no_capitals = not any(word.stands_out for word in everything)
+    in_full = (x for x in everything if x.before and x.before.key in known.listed and x.is_joined)
+    own_parties = known.surnames.intersection(word.key for word in in_full)
     for string in strings:
-        _mark_listed(string, known)
+        _mark_listed(string, known, own_parties)
         _mark_listed_surnames(string, known)
         _mark_before_institutions(string)
         for word in string:
             if word.may_be_name and not word.kind:
                 if _is_titled(word):
                     word.kind = Kind.PERSON
-                elif not word.names_case:
+                elif not (word.names_case or word.is_code):
                     word.kind = _guess(word, no_capitals)
         _mark_organisations(string)
     # Where names are written in lower case, so may those that are also ordinary words.
@@ -180,12 +185,14 @@ def _read(
     claims.take(known.codes_in(text))
     states = claims.states
     string: list[Word] = []
+    code = {at for x in CODE.finditer(text) if words.is_compound(x[0]) for at in range(*x.span())}
     for match in words.WORD.finditer(text):
         start, before = match.start(), string[-1] if string else None
         gap, tag = text[before.end if before else 0 : start], tags.get(start, NO_TAG)
         state = FREE if states[start] == INSTITUTION and tag.person >= LIKELY else states[start]
         string.append(Word(start, match[0], fold(match[0]), gap, tag, state, before))
         string[-1].may_be_piece = gap == " " and start - 1 in layout.cuts
+        string[-1].is_code = start in code
     return claims.spans, string
 
 
@@ -236,15 +243,16 @@ def _is_introduced(word: Word) -> bool:
     return bool(is_led or word.follows(words.TITLES))
 
 
-def _mark_listed(string: list[Word], known: Known) -> None:
+def _mark_listed(string: list[Word], known: Known, own_parties: set[str]) -> None:
     """No court, term of art or country shields a listed name, whatever the detector says.
 
-    A whole name goes even from a citation: that case is the office's own.
+    A whole name goes even from a citation: that case is the office's own. So does the surname of
+    one of the `own_parties`, whom the document names in full.
     """
     for word in string:
         if word.key in ("st", "nd", "rd", "th") and word.gap[-1:].isdigit():
             continue
-        alone = word.state == CITED and (word.key,) in known.phrases
+        alone = word.state == CITED and ((word.key,) in known.phrases or word.key in own_parties)
         if word.key in known.listed and (alone or word.state not in (CITED, TAKEN)):
             # Family Dollar, as a party, must not cost the Family Court its name.
             named = word.capital and (word.state == FREE or alone or is_known_name(word.key))
@@ -402,6 +410,7 @@ def _mark_organisations(string: list[Word]) -> None:
         if not company and keys & (words.PUBLIC_BODIES | words.PUBLIC_NAMES):
             continue
         own = [w for w in run if w.may_be_name and is_distinctive(w.key, Kind.ORGANISATION)]
+        own = [word for word in own if not word.is_code]
         named, capitals = any(w.kind for w in run), any(w.capital for w in run)
         if company or named or keys & words.TRADES:
             for word in own:

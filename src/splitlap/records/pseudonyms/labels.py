@@ -214,8 +214,9 @@ def _setting(word: re.Match[str]) -> int:
 def _are_words(answers: Answers, listed: Container[str]) -> bool:
     """Whether all are ordinary words, one could be nobody's name, and no person is asked for."""
     questions = " ".join(question for each in answers.taken.values() for question in each)
+    plain = {words.fold(label) for label in answers.counts if words.is_compound(label)}
     return (
-        all(words.is_common(key) and key not in listed for key in answers.taken)
+        all((words.is_common(key) or key in plain) and key not in listed for key in answers.taken)
         and not all(map(words.is_known_name, answers.keys - NOBODY - words.NEVER))
         and not ASKS_FOR_PERSON.search(questions.replace("_", " "))
     )

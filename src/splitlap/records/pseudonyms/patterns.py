@@ -37,7 +37,9 @@ DATE = rf"""(?:{YEAR}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.](?:{YEAR}|\d\d)
     |\b\d\d?(?:{MONTHS})(?:{YEAR}|\d\d)(?![/:.-]?\w)
     |{DAY}[\s-]*(?:(?:day\s)?of\s)?{MONTH},?[\s-]*(?:{YEAR}|['\u2019]?\d\d\b))(?!\d)"""
 PART_OF_DATE = rf"(?:{DAY}\s(?:of\s)?{MONTH}|{MONTH}\s(?:{YEAR}|{DAY})|{YEAR})\b"
-BORN = r"born|birth\s?(?:date|day)?|d[./]?o[./]?b"
+# Other words may run into it, as in ClientDOB.
+BORN = r"""(?:(?-i:[A-Za-z][a-z]{1,12}(?=[A-Z])){1,3}|dateof)?
+    (?:born|birth\s?(?:date|day|dt\b)?|d[./]?o[./]?b)"""
 STREETS = """street st road rd avenue ave lane ln boulevard blvd terrace crescent highway hwy
     parkway pkwy mews gardens"""
 ALSO_WORDS = """drive dr close court ct way place pl square sq row grove hill park circle trail walk
