@@ -1,6 +1,7 @@
 """Shares drop out and files change while they are read. No text is lost, or taught unasked."""
 
 import errno
+import html
 import os
 import re
 import shutil
@@ -138,6 +139,21 @@ def test_a_mount_that_is_empty_keeps_its_text(site, monkeypatch):
     for path in site.data.glob("local/*"):
         path.unlink()
     assert site.taught(site.open(KEEP_NAMES, reread="changes")) == Counter(LOCAL + SHARED)
+
+
+def test_another_folder_takes_the_place_of_a_whole_share(site, monkeypatch):
+    whole = site.data
+    monkeypatch.setattr(os.path, "ismount", lambda path: str(path) == str(whole))
+    site.open(KEEP_NAMES)
+    site.data = whole / "local"
+    assert site.taught(site.open(KEEP_NAMES, reread="changes")) == Counter(LOCAL)
+
+
+def test_a_reread_withdraws_a_file_that_may_now_conceal_some_of_its_text(site):
+    (page := site.data / "page.html").write_text(f"<p>We wrote about the {html.escape(LATER[0])}.")
+    assert LATER[0] in site.taught(site.open(KEEP_NAMES))
+    page.write_text(f'<link rel="stylesheet" href="hides.css">{page.read_text()}')
+    assert LATER[0] not in site.taught(site.open(KEEP_NAMES, reread="changes"))
 
 
 def test_a_share_that_is_down_loses_nothing_to_an_excluded_namesake(site):
