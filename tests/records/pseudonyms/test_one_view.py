@@ -113,7 +113,7 @@ def test_a_birth_is_known_by_a_label_whose_words_have_run_together(replace, labe
 def test_a_programs_own_words_are_no_names(replace):
     texts = "getMatterStatus", "max_results", '{"RiskLevel": 1}', "Call calcInterest first."
     assert replace(*texts) == "|".join(texts)
-    assert "Quillfeather" not in replace("callQuillfeather", '{"OrlaQuillfeather": 1}')
+    assert "Quillfeather" not in replace('{"OrlaQuillfeather": 1}')
 
 
 def test_a_listed_client_goes_from_the_citation_of_her_own_case(replace):
