@@ -23,6 +23,7 @@ LABELS = [
     ("The motion is {} days late. What is the ruling?", ["Grant", "Deny", "Adjourn"]),
     ("The scan has {} pages. What is it?", ["Bill. It asks for money.", "Receipt. It is paid."]),
     ("The wall is {} feet high. Describe it.", ['{"material": "Stone"}', '{"material": "Metal"}']),
+    ("How risky is clause {}?", ['{"riskLevel": "HighRisk"}', '{"riskLevel": "NeedsReview"}']),
 ]
 NAMES = [
     ("Who signed lease {}?", ["Green", "Patel", "Okafor"]),
@@ -55,7 +56,8 @@ def test_a_closed_set_of_labels_stays(office, question, labels):
 
 def test_a_label_stays_as_a_correction(office):
     rows = [
-        x | {"completion": "It is not possible to say.", "correction": x["completion"]} for x in chats(*RISK)
+        x | {"completion": "It is not possible to say.", "correction": x["completion"]}
+        for x in chats(*RISK)
     ]
     text = "".join(each.marked for each in office.prepare(rows).sequences(office.model))
     assert set(re.findall(r"good answer:⟧ +(\w+)", text)) == set(RISK[1])

@@ -78,6 +78,11 @@ class Answers:
     def keys(self) -> set[str]:
         return {key for label in self.labels for key in label}
 
+    @cached_property
+    def compounds(self) -> set[str]:
+        """Such as HighRisk, which the detector cannot read."""
+        return {words.fold(label) for label in self.counts if words.is_compound(label)}
+
     def are_listed(self, text: str, span: Span) -> bool:
         """Whether the span is one item in an unbroken list of these answers."""
         before = keys_of(text[max(0, span.start - CONTEXT) : span.start])[::-1]
@@ -214,9 +219,11 @@ def _setting(word: re.Match[str]) -> int:
 def _are_words(answers: Answers, listed: Container[str]) -> bool:
     """Whether all are ordinary words, one could be nobody's name, and no person is asked for."""
     questions = " ".join(question for each in answers.taken.values() for question in each)
-    plain = {words.fold(label) for label in answers.counts if words.is_compound(label)}
     return (
-        all((words.is_common(key) or key in plain) and key not in listed for key in answers.taken)
+        all(
+            (words.is_common(key) or key in answers.compounds) and key not in listed
+            for key in answers.taken
+        )
         and not all(map(words.is_known_name, answers.keys - NOBODY - words.NEVER))
         and not ASKS_FOR_PERSON.search(questions.replace("_", " "))
     )
@@ -227,7 +234,7 @@ def _read_as_names(answers: Answers, detector: Detector) -> bool:
     labels = sorted(answers.counts, key=lambda label: (-answers.counts[label], label))
     # After a verb, another reads as its object: "Deny or Grant".
     are_verbs = all(words.is_verb(keys_of(label)[0]) for label in labels)
-    for key, questions in answers.taken.items():
+    for key, questions in (x for x in answers.taken.items() if x[0] not in answers.compounds):
         question = min(questions, key=lambda each: (-questions[each], each))
         own, *rest = sorted(labels, key=lambda label: key not in keys_of(label))[:MOST_READ]
         plain = [each for each in rest if not all(map(words.is_known_name, keys_of(each)))]

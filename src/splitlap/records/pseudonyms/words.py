@@ -190,7 +190,9 @@ def is_known_name(key: str) -> bool:
 def is_compound(text: str) -> bool:
     """Whether ordinary words have run together, as in riskLevel. In JohnSmith they are a name."""
     parts = [fold(each) for each in re.split(r"_|(?<=[a-z])(?=[A-Z])", text)]
-    are_plain = all(is_common(x) or (len(x) <= 4 and not is_known_name(x)) for x in parts)
+    are_plain = all(
+        is_common(x) or (len(x) <= 4 and not is_known_name(x)) for x in {*parts} - {"max"}
+    )
     are_names = (is_known_name(each) or each in PARTICLES for each in parts)
     return len(parts) > 1 and min(map(len, parts)) > 1 and are_plain and not all(are_names)
 
