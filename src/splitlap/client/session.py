@@ -41,7 +41,7 @@ from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.leader.directory import SUPERSEDED
-from splitlap.protocol.ledger import ROUND_EPOCHS, Account, is_round, place
+from splitlap.protocol.ledger import ROUND_EPOCHS, Account, place
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.rounds import Offer
 from splitlap.protocol.status import ClientLoad, Ending
@@ -119,6 +119,8 @@ class Office:
         self._watched: tuple[Snapshot, ExclusionWatch] | None = None
         self._exclusions, self._changes = Lookout(data, self._is_settling), Lookout(data)
         self._test_exclusions = Lookout(test_data) if test_data else None
+        self._documents: dict[int, set[int]] = {}  # of each trip in flight
+        self._scored: set[int] = set()  # and of the last scoring
         self._is_recorded = True  # the terms and the snapshot that were last accepted
         self._failure: BaseException | None = None
         self._results = self._output_bytes = 0
@@ -138,7 +140,7 @@ class Office:
         if news:
             self.dialler.commentary.say(news, gap=IDLE_NEWS_SECONDS)
 
-    def _has_excluded_file(self, documents: Collection[int] | None = ()) -> bool:
+    def _has_excluded_file(self, documents: Collection[int] = ()) -> bool:
         snapshot, patterns = self.learner.snapshot, self.dialler.options.privacy.exclude
         if not self._watched or self._watched[0] is not snapshot:
             self._watched = snapshot, ExclusionWatch(snapshot.manifest, self._data, patterns)
@@ -435,8 +437,10 @@ class Office:
                         pace(self.dialler.options.cores).rest()
                     began = time.time()
                     message = self.learner.carry_out(each)
+                    if isinstance(each, c.Backward | c.Forget):
+                        self._documents.pop(each.seq, None)
                     if isinstance(each, m.Evaluate):
-                        self._evaluation = each
+                        self._evaluation, self._scored = each, set()
                     if isinstance(message, m.Score):
                         tell_score(self._evaluation, message)
                     on_flushed = self._trace(each, (began, time.time()))
@@ -450,12 +454,16 @@ class Office:
 
     @blaming("files")
     def _require_none_excluded(self, message: m.Message) -> None:
-        snapshot, documents = self.learner.snapshot, None
-        if isinstance(message, m.Activation | m.Gradient) and not is_round(message.seq):
-            documents = set(snapshot.owners(*place(snapshot.per_epoch, message.seq)).flat)
-        elif isinstance(message, m.Contribution | m.Score):
-            documents = set()
-        of_tests = partial(self.learner.test.has_excluded_file, documents is None)
+        documents = {*(drawn := self.learner.snapshot.drawn)}
+        drawn.clear()
+        if isinstance(message, m.Activation):
+            self._documents[message.seq] = documents
+        elif isinstance(message, m.Gradient):
+            documents = self._documents.get(message.seq, documents)
+        if is_scored := isinstance(message, m.HeldOutActivation):
+            self._scored |= documents
+            documents = documents or self._scored  # a scoring may ask a batch again
+        of_tests = partial(self.learner.test.has_excluded_file, is_scored)
         if self._exclusions.ask(partial(self._has_excluded_file, documents)) or (
             self._test_exclusions and self._test_exclusions.ask(of_tests)
         ):
