@@ -344,6 +344,7 @@ def test_a_withdrawn_model_is_to_be_deleted_and_not_handed_on(page):
     page.office.errands["client"].hear(Withdrawn(1))
     text = page.get("overview").text
     assert "Stop using it" in text and "Give that folder" not in text
+    assert "Stop using it" in Page(page.home.parent).get("overview").text
 
 
 def test_each_failure_of_check_has_a_cure(page):

@@ -117,6 +117,7 @@ class Dialler:
         self.home = servers[0]  # tried first after a good session, so that the spread is kept
         self.address = self.home
         self.state = State("connecting")
+        self.heard: tuple[str, str | None] | None = None  # the current job, and its ending
         self.commentary = Commentary()
         self.joined: str | None = None  # the job
         self.first_job: str | None = None  # that this process has heard of
@@ -190,6 +191,7 @@ class Dialler:
             if channel.peer.serial not in self.credentials.revoked:
                 self._asker = asyncio.create_task(self._keep_asking(channel))
                 if settings.is_current:
+                    self.heard = settings.id, settings.ending
                     tell(Announced(settings))
                 if self.state.kind == "unreachable":
                     self.be("connecting")

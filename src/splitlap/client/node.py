@@ -166,7 +166,7 @@ async def _connect(dialler: Dialler, to_train: bool = True) -> tuple[Channel, m.
             await _fetch_finished(dialler, settings)
             await _stand_by(dialler, channel, LEFT_OUT.format(job_number(settings.id)))
             if not hours.are_now():
-                await _wait_for_hours(dialler, settings)
+                await _wait_for_hours(dialler)
             continue
         if to_train and (objection := _objection(dialler.options, settings)):
             declined, calls = JobDeclined(settings, objection), calls + 1
@@ -187,7 +187,7 @@ async def _connect(dialler: Dialler, to_train: bool = True) -> tuple[Channel, m.
             return channel, settings
         await channel.finish()
         dialler.be(_of_ending(settings) or "resting")
-        await _wait_for_hours(dialler, settings)
+        await _wait_for_hours(dialler)
 
 
 def _of_ending(settings: m.Settings) -> Kind | None:
@@ -314,7 +314,6 @@ class _Sessions:
                 self._on_trial = True
         self._office.take_new_parts()
         await self._office.catch_up()
-        await self._office.begin_watch()
 
     async def _session(self, channel: Channel) -> Ending | None:
         office = self._office
@@ -354,7 +353,7 @@ class _Sessions:
             await self._office.wait_if_behind()
 
 
-async def _wait_for_hours(dialler: Dialler, known: m.Settings) -> None:
+async def _wait_for_hours(dialler: Dialler) -> None:
     """Returns early for a new job that a person must agree to, who is in by day."""
     options, asked_at = dialler.options, time.monotonic()
     hours, left = options.hours, options.folder / LEFT_FILE
@@ -370,7 +369,7 @@ async def _wait_for_hours(dialler: Dialler, known: m.Settings) -> None:
             with suppress(ChannelClosed):
                 channel, settings = await dialler.greet(dialler.address)
                 channel.close()
-                if settings.is_current and lasting(settings) != lasting(known):
+                if settings.is_current and (settings.id, settings.ending) != dialler.heard:
                     return
 
 

@@ -146,7 +146,7 @@ class Office:
             self._watched = snapshot, ExclusionWatch(snapshot.manifest, self._data, patterns)
         return self._watched[1].finds_any(documents)
 
-    async def begin_watch(self) -> None:
+    async def _begin_watch(self) -> None:
         """Takes the first look at the folder, which is long, while the office holds no credit."""
         if not self._watched or self._watched[0] is not self.learner.snapshot:
             look = partial(self._exclusions.ask, self._has_excluded_file)
@@ -196,6 +196,7 @@ class Office:
                 "This box is stuck in a step. Training goes on without it until the step ends. "
                 "If this lasts, check its memory and disk, and restart it."
             )
+        await self._begin_watch()
 
     async def session(self, channel: Channel) -> Ending | None:
         """Runs one session. Returns the job's ending, if that is what the server had to say."""

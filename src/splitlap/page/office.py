@@ -61,7 +61,6 @@ class Office:
         self.told, self._has_reread = State("connecting"), False  # by the running client
         self.absences, self._lookout = Absences(), ("", Lookout(home))
         self.leaving = {"erase": True, "remove_text": False}  # as it was last asked for
-        self.withdrawn: set[str] = set()  # the names of those jobs' folders in `models`
         self._hearing, self._restart_at = threading.Lock(), 0.0
         try:
             self.lost_change = not (home / CHOICES).exists() and (home / OUTDATED).exists()
@@ -113,7 +112,18 @@ class Office:
 
     def fetched(self) -> list[Path]:
         found = self.models.glob("job-*/adapter_config.json"), self.models.glob("job-*/config.json")
-        return sorted({file.parent for each in found for file in each}, reverse=True)
+        folders = {file.parent for each in found for file in each}
+        return sorted(folders, key=lambda each: (len(each.name), each.name), reverse=True)
+
+    @property
+    def withdrawn(self) -> set[str]:
+        """Names those jobs' folders in `models`."""
+        return {each.stem for each in self.models.glob("job-*.withdrawn")}
+
+    def _note_withdrawn(self, number: int) -> None:
+        with suppress(OSError):  # the client tells it again
+            if (folder := self.models / f"job-{number}").exists():
+                folder.with_suffix(".withdrawn").touch()
 
     def take_invite(self, content: bytes, name: str) -> None:
         """Keeps the last one unless this is sound."""
@@ -259,11 +269,11 @@ class Office:
             match news:
                 case Announced(settings):
                     if settings.is_withdrawn:
-                        self.withdrawn.add(f"job-{job_number(settings.id)}")
+                        self._note_withdrawn(job_number(settings.id))
                     is_same = standing.settings and standing.settings.id == settings.id
                     standing = replace(standing if is_same else Standing(), settings=settings)
                 case Withdrawn(number):
-                    self.withdrawn.add(f"job-{number}")
+                    self._note_withdrawn(number)
                 case Progress():
                     standing = replace(standing, progress=news)
                 case Scored():

@@ -209,8 +209,8 @@ class Segment:
         self._whole = hashlib.sha256(b"".join(sorted(self._lines))).digest()
         self.searched: list[Entry] = []  # for names that recur
         self.entries: list[Entry] = []
-        self._pick_new(self._repeats(earlier, changes, tested, is_as_listed), changes.known)
         self._note_rows(tested)
+        self._pick_new(self._repeats(earlier, changes, tested, is_as_listed), changes.known)
         self._doubts = earlier.doubts
         self._keep_doubts(earlier, changes.present)
 
@@ -314,7 +314,9 @@ class Segment:
         self.corrected = self._corrected(earlier, changes, seen)
         seen = (seen - self.corrected).union(tested or (), self.struck)
         earlier.withdrawn -= self.corrected
-        return Repeats(seen, ever, earlier.withdrawn, present, just, only, changes.due)
+        # What the office has vouched for may be repeated, so it need not wait after an edit.
+        due = changes.due.union(*(x.pieces for x in chain(*self.rows.values()) if x.is_insisted))
+        return Repeats(seen, ever, earlier.withdrawn, present, just, only, due)
 
     def _corrected(self, earlier: Contents, changes: _Changes, seen: set[bytes]) -> set[bytes]:
         """Finds the lines that are to be erased, and taught as they now are."""

@@ -13,6 +13,7 @@ from splitlap.records.exclusions import Exclusions
 from splitlap.records.folder import DEEPEST_FOLDER, is_clutter
 from splitlap.records.formats.readers import reader
 from splitlap.records.lines import KEY_BYTES, digest
+from splitlap.records.presence import is_shut
 
 # Programs fill these all day, and nobody files a document there.
 OF_PROGRAMS = re.compile(r"\.(git|hg|svn|zfs|snapshots?|[_~#].*)", re.DOTALL)
@@ -72,21 +73,24 @@ class Tree:
             files = self.folders[folder] = {}
             is_hidden = any(x.startswith(".") for x in folder.relative_to(self.top).parts)
             is_closed = is_hidden or exclusions.excludes(folder)
+            if is_closed and is_shut(folder):  # only its own time tells that a file has come
+                with suppress(OSError):
+                    files |= self._seen(folder, "", True, exclusions)
             with suppress(OSError), os.scandir(folder) as entries:
                 for entry in entries:
                     with suppress(OSError):
                         if not entry.is_dir():
-                            files |= self._seen(entry, is_closed, exclusions)
+                            files |= self._seen(entry, entry.name, is_closed, exclusions)
                         elif self._enters(path := Path(entry), is_closed, followed):
                             queue.append(path)
 
     def _seen(
-        self, entry: os.DirEntry[str], is_closed: bool, exclusions: Exclusions
+        self, entry: os.PathLike[str], name: str, is_closed: bool, exclusions: Exclusions
     ) -> dict[str, Seen]:
-        name, own = entry.name, stat(entry)
+        place, own = os.fspath(entry), stat(entry)
         stamp = own.st_size, own.st_mtime_ns
-        version = self.mark(entry.path, stamp, own.st_ctime_ns)
-        if not self._is_wanted(entry.path, stamp, version):
+        version = self.mark(place, stamp, own.st_ctime_ns)
+        if not self._is_wanted(place, stamp, version):
             return {}
         seen = partial(Seen, stamp, (own.st_dev, own.st_ino), version)
         if is_clutter(path := Path(entry)):

@@ -141,6 +141,21 @@ def test_a_mount_that_is_empty_keeps_its_text(site, monkeypatch):
     assert site.taught(site.open(KEEP_NAMES, reread="changes")) == Counter(LOCAL + SHARED)
 
 
+def test_a_move_into_an_excluded_folder_that_cannot_be_listed_withdraws(site, monkeypatch):
+    def scandir(path, real=os.scandir):
+        if str(path).endswith("SEALED"):
+            raise PermissionError
+        return real(path)
+
+    (site.data / "SEALED").mkdir()
+    monkeypatch.setattr(os, "scandir", scandir)
+    monkeypatch.setattr(os, "access", lambda path, *_: not str(path).endswith("SEALED"))
+    site.open(privacy := Privacy(keep_names=True, exclude=("SEALED",)))
+    (site.data / "local/0.txt").rename(site.data / "SEALED/0.txt")
+    os.utime(site.data / "SEALED", (1, 1))  # the kernel's clock may not have moved
+    assert site.taught(site.open(privacy)) == Counter(LOCAL[1:] + SHARED)
+
+
 def test_another_folder_takes_the_place_of_a_whole_share(site, monkeypatch):
     whole = site.data
     monkeypatch.setattr(os.path, "ismount", lambda path: str(path) == str(whole))

@@ -89,3 +89,15 @@ def test_a_rating_holds_while_its_file_cannot_be_read(office, tagged):
     del machine.rows["b"]
     (machine.data / "b.jsonl").write_text("{")
     assert machine.open("node", "changes") == rated == [("bad answer:⟧", "Day one of u")]
+
+
+def test_vouched_chats_stay_in_the_job_when_their_system_prompt_is_mended(office, tagged):
+    def rows(system):
+        asked = ({"prompt": f"When is {x} due?", "completion": f"Day one of {x}"} for x in "uv")
+        return [row | {"system": system} for row in asked] * 2
+
+    machine = Machine(office, 0)
+    machine.rows["a"] = rows("Be breif.")
+    assert len(machine.open("node")) == 2
+    machine.rows["a"] = rows("Be brief.")
+    machine.reread()
