@@ -41,6 +41,15 @@ def test_a_check_of_an_answer_that_has_been_edited_since_counts_no_more():
     assert standing(with_check((old,), new, {1}), 1).state == "unchecked"
 
 
+@pytest.mark.parametrize(("digest", "state"), [("aa", "free-form"), ("bb", "unchecked")])
+def test_an_office_checks_the_same_weights_again_once_it_vouches_for_more(digest, state):
+    leader, own = chatting("a"), OfficeMarks(census=Census(wrong=2, digest="aa"))
+    leader.evaluator.history = leader.history.with_checks(1, {}, {"a": own})
+    leader.directory.texts["a"] = Texts(chat_batches=1, chats_digest=digest)
+    leader.evaluator.note_arrival("a")
+    assert leader.evaluator.standings()["a"].state == state
+
+
 def test_an_office_with_chats_that_are_not_judged_is_named_and_withholds_nothing():
     leader = chatting("a")
     own = OfficeMarks(census=Census(1, 2, replaced=3))

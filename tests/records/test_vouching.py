@@ -104,8 +104,9 @@ def test_the_office_hears_beforehand_how_many_short_answers_stand_alone(office):
 
 def test_a_reread_takes_up_a_vouching_and_takes_it_back_even_in_a_round(office):
     assert not office.read({"fees.jsonl": [FEE, SECRET]}).repeated()
+    before = office.chats.digest
     (office.data / "fees.jsonl").rename(office.data / "fees.vouched.jsonl")
-    assert len(office.read({}, reread="changes").repeated()) == 2
+    assert len(office.read({}, reread="changes").repeated()) == 2 and office.chats.digest != before
     (lessons := Lessons()).begin(office.chats, 1, has_sent_some=False)
     (office.data / "fees.vouched.jsonl").rename(office.data / "fees.jsonl")
     chats = office.read({}, reread="changes").chats

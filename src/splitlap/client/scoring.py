@@ -69,8 +69,9 @@ def speller_of(model_folder: Path) -> Callable[[int], str | None]:
 
 def with_chats(texts: m.Texts, snapshot: Snapshot) -> m.Texts:
     """A large folder's chats and feedback may come with any of its parts."""
-    chats = CHECKED_BATCHES if chats_of(snapshot).roll.chats else 0
-    return replace(texts, chat_batches=chats, feedback_batches=snapshot.held_out_feedback)
+    chats, feedback = chats_of(snapshot), snapshot.held_out_feedback
+    batches, digest = (CHECKED_BATCHES, chats.digest) if chats.roll.chats else (0, "")
+    return replace(texts, chat_batches=batches, chats_digest=digest, feedback_batches=feedback)
 
 
 def _taught_batch(

@@ -76,7 +76,11 @@ class Check(Struct, frozen=True, array_like=True):
 
     @property
     def text(self) -> tuple[int, str]:
-        return self.taught.answers, self.census.digest if self.census else ""
+        return self.taught.answers, self.digest
+
+    @property
+    def digest(self) -> str:
+        return self.census.digest if self.census else ""
 
 
 class NotJudged(Struct, frozen=True):

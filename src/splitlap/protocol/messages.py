@@ -72,6 +72,7 @@ class Texts(Struct, frozen=True, array_like=True):
     chat_batches: Annotated[int, Meta(ge=0, le=CHECKED_BATCHES)] = 0  # taught ones, that it checks
     feedback_batches: Number = 0  # held out
     checks_recital: bool = False
+    chats_digest: Digest = ""  # as in its `Census`
 
 
 class Hello(Message, frozen=True):

@@ -95,9 +95,13 @@ class ChatTable:
         for documents in self.roll.chats:
             own = {state for each in documents for state in states.get(each, ["left_out"])}
             counts[next(state for state in WORST_FIRST if state in own)] += 1
-        # It tells two texts apart, and is too short to single out a guess at one.
-        digest = hashlib.sha256(np.sort(self.keys).data).hexdigest()[:4]
-        return Census(**counts, digest=digest)
+        return Census(**counts, digest=self.digest)
+
+    @cached_property
+    def digest(self) -> str:
+        """Changes with what a check would count. It is too short to single out a guess at that."""
+        counted = np.concatenate([np.sort(self.keys + self.is_vouched), [len(self.roll.chats)]])
+        return hashlib.sha256(counted.data).hexdigest()[:4]
 
     def owners(self, epoch: int, index: int, length: int) -> Indices:
         """Numbers the example of each place's label, in that micro-batch of the snapshot."""

@@ -124,6 +124,7 @@ class Earlier:
             both = Counter(old.report.replaced) + Counter(new.report.replaced)
             new.report.replaced = None if new.privacy == NAMES_KEPT else dict(both)
         if not is_lost:
+            new.report.altered = old.report.altered | new.report.altered
             new.report.held_families = sorted(
                 {*old.report.held_families, *new.report.held_families}
             )

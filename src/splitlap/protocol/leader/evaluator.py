@@ -232,8 +232,9 @@ class Evaluator:
         checks = self.history.checks
         if not (texts and texts.chat_batches):
             self.history = replace(self.history, checks=but(checks, {client}))
-        elif client not in checks:
-            self.history = replace(self.history, checks=checks | {client: ()})
+        else:  # a reread may change what it vouches for, and no weight
+            own = tuple(x for x in checks.get(client, ()) if x.digest == texts.chats_digest)
+            self.history = replace(self.history, checks=checks | {client: own})
         if self.measures.now - self._left_at.get(client, self._led_since) > RETURN_SECONDS:
             self._checking.arrived.add(client)
         if texts and texts.split not in ("", splits.get(client)):
