@@ -510,3 +510,8 @@ def test_prose_and_answers_beside_a_note_are_named():
     assert read(row) == (["A call."], [], ["response", "advice"])
     faq = {"question": "Due?", "answer": "Soon.", "notes": ""}
     assert read(faq, name="a.csv", columns=["Notes"]) == ([], [], ["answer"])
+
+
+@pytest.mark.xfail(strict=True, reason="an export's own flags, such as `pinned`, look the same")
+def test_a_no_under_any_name_holds_its_row_back():
+    assert not read(PAIR | {"partner_agrees": False})[0]
