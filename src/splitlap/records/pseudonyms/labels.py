@@ -14,7 +14,8 @@ from functools import cached_property
 from itertools import takewhile
 from statistics import fmean
 
-from splitlap.records.document import Chat
+from splitlap.records.document import Chat, Message, strings
+from splitlap.records.exchanges import exchanges
 from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.detector import Detector
 from splitlap.records.pseudonyms.finding import NO_TAG, PLAUSIBLE
@@ -76,6 +77,11 @@ class Answers:
     @cached_property
     def keys(self) -> set[str]:
         return {key for label in self.labels for key in label}
+
+    @cached_property
+    def compounds(self) -> set[str]:
+        """Such as HighRisk, which the detector cannot read."""
+        return {words.fold(label) for label in self.counts if words.is_compound(label)}
 
     def are_listed(self, text: str, span: Span) -> bool:
         """Whether the span is one item in an unbroken list of these answers."""
@@ -166,7 +172,7 @@ def _at_risk(chats: Chats, find: Finder, study: Study) -> list[Answers]:
     for answers, value, digest, texts, question in labelled() if closed else ():
         if answers in closed:
             answers.chats.add(digest)
-            answers.texts.add(hash(texts[2]))
+            answers.texts.update(hash(x) for _, x in strings(Chat((Message("", texts[2]),))))
             said = (word for text in texts[:2] for word in words.WORD.finditer(text))
             answers.settings.update({_setting(x) for x in said if words.fold(x[0]) in answers.keys})
             own, texts = set(keys_of(value["label"])), list(filter(None, texts))
@@ -184,11 +190,10 @@ def _at_risk(chats: Chats, find: Finder, study: Study) -> list[Answers]:
 def _exchanges(chats: Chats) -> Iterator[tuple[bytes, list[str]]]:
     """The system prompt, the question and the text of each answer that may hold a label."""
     for digest, chat in chats():
-        last = {"system": "", "user": ""}
-        for message in chat.messages:
-            last[message.role] = message.content
-            if message.role == "assistant" and VALUE.search(message.content):
-                yield digest, [last["system"], last["user"], message.content]
+        for each in exchanges(chat):
+            if VALUE.search(each.answer.content):
+                system = next((x.content for x in reversed(each.before) if x.role == "system"), "")
+                yield digest, [system, each.question, each.answer.content]
 
 
 def _sentences(*prompts: str) -> Iterator[str]:
@@ -215,7 +220,10 @@ def _are_words(answers: Answers, listed: Container[str]) -> bool:
     """Whether all are ordinary words, one could be nobody's name, and no person is asked for."""
     questions = " ".join(question for each in answers.taken.values() for question in each)
     return (
-        all(words.is_common(key) and key not in listed for key in answers.taken)
+        all(
+            (words.is_common(key) or key in answers.compounds) and key not in listed
+            for key in answers.taken
+        )
         and not all(map(words.is_known_name, answers.keys - NOBODY - words.NEVER))
         and not ASKS_FOR_PERSON.search(questions.replace("_", " "))
     )
@@ -226,7 +234,7 @@ def _read_as_names(answers: Answers, detector: Detector) -> bool:
     labels = sorted(answers.counts, key=lambda label: (-answers.counts[label], label))
     # After a verb, another reads as its object: "Deny or Grant".
     are_verbs = all(words.is_verb(keys_of(label)[0]) for label in labels)
-    for key, questions in answers.taken.items():
+    for key, questions in (x for x in answers.taken.items() if x[0] not in answers.compounds):
         question = min(questions, key=lambda each: (-questions[each], each))
         own, *rest = sorted(labels, key=lambda label: key not in keys_of(label))[:MOST_READ]
         plain = [each for each in rest if not all(map(words.is_known_name, keys_of(each)))]
