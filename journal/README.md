@@ -68,7 +68,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [Vouching, and the census of an office's chats](vouching.md)
 - [Long answers, large offices and late pupils](long-answers.md)
 - [Lessons: what an office sends in a round](lessons.md)
-- [A lagging step is deferred, not shortened](deferred-steps.md)
+- [A lagging step is deferred, not shortened](deferred-steps.md), and [then shortened again](shortened-steps.md)
 - [Rank comes first](rank.md)
 - [Why rounds took so long](cheaper-rounds.md)
 - [Feedback: DPO and KTO across the split](feedback.md)
@@ -137,7 +137,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## Faults and storage
 
-- [The sum that waits is locked](locked-sums.md)
+- [The sum that waits is locked](locked-sums.md), and [then stepped with noise instead](thin-sums.md)
 - [Records under faults](records-under-faults.md)
 - [Deaths, pauses and slow servers at peak](failures-at-peak.md)
 - [Regrouping from memory](regrouping-from-memory.md)

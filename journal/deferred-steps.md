@@ -1,5 +1,7 @@
 # A lagging step is deferred, not shortened
 
+[A shortened step](shortened-steps.md) has replaced this.
+
 ## The problem
 
 A server's gradients may be a version or more old, which [keeps its lanes busy](version-waits.md). On phi-1_5 that overshot, so [the rate times the mean lag was capped](recipe-on-phi.md), and at rank 128 the cap [was halved](rank.md#the-lag).

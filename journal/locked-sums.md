@@ -1,5 +1,7 @@
 # The sum that waits is locked
 
+[A step with noise](thin-sums.md) has replaced this.
+
 ## The problem
 
 A merge's sum [waits for a cover](merge-cover.md), and a checkpoint held it as it was. [A record under faults](records-under-faults.md) found one office's contribution, byte for byte, on three servers' disks. *Private* says that servers write no single office's block.

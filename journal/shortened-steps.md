@@ -12,16 +12,16 @@ pythia-14m had 160 versions of 19 trips at 1.2e-3, and pythia-70m 48 of 16 at 1.
 
 | rule | within K | bound | pythia-14m | pythia-70m |
 |---|---|---|---|---|
-| 0.5.0: 0.37 at once, and the rest over about 30 steps | no | 4.1 | 0.2683 | TODAY70 |
+| 0.5.0: 0.37 at once, and the rest over about 30 steps | no | 4.1 | 0.2683 |  |
 | 0.37 at once, and the rest over 7 steps in a falling ramp, with no momentum | yes | 2.5 | 0.2717 | 0.1127 |
 | The whole step at once | yes | 1.7 | 0.2717 | |
 | 0.65 of the rate, and of the damping | yes | 1.7 to 2.6 | 0.2667 | 0.1248 |
 | 0.4 of both | yes | 1.7 to 4.2 | 0.2576 | |
-| **1 / (1 + 0.6 × lag) of the step: 0.66 here** | yes | 2.5 | **0.2647** | **FINAL70** |
+| **1 / (1 + 0.6 × lag) of the step: 0.66 here** | yes | 2.5 | **0.2647** | **0.1279** |
 
 A lower damping gives the damped directions their step back, so those two rows have the higher bound only in the others.
 
-- **No short deferral is much steadier than a shortened step.** Of twelve that we tried in the recurrence, none that ends within 7 steps passed 2.5. Keeping the momentum gave 2.8, but its tail then passes K. A part that lands late is itself a lag.
+- **No short deferral is much steadier than a shortened step.** Of those that we tried in the recurrence, none that ends within 7 steps passed 2.5. Keeping the momentum gave 2.8, but its tail then passes K. A part that lands late is itself a lag.
 - **The ramp did not learn better overall.** It won on the smaller model, by exactly what the whole step wins, and lost on the larger one.
 - To outlive a death, every server would also have to hold the last seven changes and add them again at each step. At the main job's rank that is about 0.8 GB a server, by arithmetic.
 
@@ -29,6 +29,6 @@ So nothing is deferred. The share follows each version's own mean lag, so a vers
 
 ## What it costs
 
-Nothing in pace, and COST. A short job no longer ends with its last 20 versions' steps still owed.
+Nothing in pace, and 1.3 points of the smaller model's gain. A short job no longer ends with its last 20 versions' steps still owed.
 
 **Not measured: phi-1_5, and any long job.** phi-1_5 at rank 128 swung at a bound of 1.7 and did not at 4.1. Whether it does at 2.5 is the first thing to run. The scale models behind the main job's projection had the deferred step.
