@@ -12,7 +12,7 @@
 | Keep the links across a regrouping | It does not help when the leader changes, which is the case that loses data. Not built. |
 | Begin a generation only from a commit | It removes the hand-on from memory, at about 45 s for each join of a large job, and a salvage would still need the wait. Not built. |
 
-**What is no evidence.** For 6 s after this server lacked the registry, a missing lease says nothing, since each server finds the registry again at its own time. A `loading/` lease outlasts the loading, so it does not excuse a server that has been linked.
+**What is no evidence.** For 6 s after this server lacked the registry, a missing lease says nothing, since each server finds the registry again at its own time. A `loading/` lease outlasted the loading by 6 s, and the first version of this rule left sound servers out after a death in a job's first seconds, which `test_system_survivors` showed. A server now frees it before it first dials.
 
 **A newcomer that needs over 6 s** would still have the tier regroup for ever. It sits out for a term that doubles from 30 s, and `status` names it.
 

@@ -433,7 +433,6 @@ class Failover(Core):
             muster.missing_since([self._followed], self._leader_heard_at)
         if self.phase in WITH_LEASE:
             self._leavers = set(self.lineup.leaving)
-            muster.dismiss(self.lineup.linked)
         if self.phase != "campaigning":
             self._was_orderly = self.phase == "leading" and not has_failed
 

@@ -20,8 +20,7 @@ from splitlap.protocol.outage import has_registry
 
 class Muster:
     def __init__(self) -> None:
-        self.loading: set[str] = set()  # by a lease, which outlasts the loading by some seconds
-        self._seen: set[str] = set()  # those that were linked when the last generation ended
+        self.loading: set[str] = set()
         self._until: dict[str, float] = {}
         self._blind_at = -inf  # when this server last lacked the registry
 
@@ -29,12 +28,9 @@ class Muster:
         if not has_registry(view, now):
             self._blind_at = now
 
-    def dismiss(self, linked: Iterable[str]) -> None:
-        """Takes those whose links a generation's end is about to close."""
-        self._seen = set(linked)
-
     def arrived(self, server: str) -> None:
         self._until.pop(server, None)
+        self.loading.discard(server)
 
     def missing_since(self, servers: Iterable[str], at: float) -> None:
         for server in servers:
@@ -52,7 +48,7 @@ class Muster:
 
     def able(self, view: View) -> set[str]:
         """Returns those that hold a lease, and could dial a leader."""
-        return {*view.alive} - (self.loading - self._seen)
+        return {*view.alive} - self.loading
 
     def coming(self, view: View, here: Collection[str], now: float) -> set[str]:
         # After an outage, each server renews its lease at its own time.

@@ -73,6 +73,7 @@ class Watch:
         self._place = _place(folder)
         self.obstacle = ""
         self.is_loading = True  # the model, so it cannot yet dial a leader
+        self._has_loading_lease = True
         self.unwritten = ""  # why a commit waits, though the registry may still be read
         self.unwritten_since: float | None = None
         self.is_full = False  # or for another cause takes no server's writes
@@ -310,6 +311,9 @@ class Watch:
                 raise NameTaken(f"{name!r} also runs in {printable(place)}. Stop one of the two.")
             if self.is_loading:
                 self.registry.hold(keys.LOADING_LEASES + name, "loading", ALIVE_SECONDS)
+            elif self._has_loading_lease:  # or a leader would go on without this server
+                self.registry.release(keys.LOADING_LEASES + name, "loading")
+                self._has_loading_lease = False
             self.job, self.roster = self._witness.read_job(), self.server.roster.read()
             self.offices = included(self.job, self.roster.clients)
             self._orders, self.dismissed = commit.orders, commit.orders.dismissed
