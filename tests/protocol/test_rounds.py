@@ -92,6 +92,21 @@ def test_a_rounds_rate_falls_from_the_top_and_only_a_long_one_has_a_lag(monkeypa
     assert seen[0][0] < 0.4 and 0.6 < seen[-1][0] < 1
 
 
+def test_a_round_of_many_pupils_has_many_steps_however_large_the_jobs_batch(monkeypatch):
+    steps, follow = set(), StandIns.follow
+
+    def following(stand_ins, close, here):
+        if close.pupils and close.trips:
+            steps.add(stand_ins.pipeline.version)
+        follow(stand_ins, close, here)
+
+    monkeypatch.setattr(StandIns, "follow", following)
+    pupils = (OfficeSpec(f"client-{n}", 32, chats=32, answers="slow") for n in range(25))
+    job = make_job(train(batch=128, rounds=1), every_seconds=30)
+    run_with_rounds(World(Scenario(job, tuple(pupils))))
+    assert len(steps) > 4 * SHORT_LESSON
+
+
 def test_noise_and_contradiction_end_when_rounds_gain_nothing_and_block_nobody():
     result = run("noisy", "contradicted")
     assert rounds_of(result) == {"client-1": 1, "client-2": 1}

@@ -167,7 +167,7 @@ def _round_seconds(
         return 0
     lag, trips = lag_of_round(job, RoundBook(sizes=sizes, pupils=tuple(sizes))), sum(sizes.values())
     whole = replace(job.train, epochs=1, max_tokens=None, max_seconds=None, max_lag=lag)
-    batch = round(batch_of_round(job, trips, len(pupils)))
+    batch = round(batch_of_round(job, trips))
     small = replace(job, train=replace(whole, batch=batch))
     model, scale = _run_model(
         small, _with_anchors(small, timing, MOST_ANCHORED), pupils, links, depths

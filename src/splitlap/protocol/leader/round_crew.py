@@ -1,13 +1,16 @@
 """The crew of a round: its pupils teach their chats, and anchors hold all the rest.
 
 1. An answer is learnt by the steps that it reaches, and each step costs an exchange. So a round has
-   `SHORT_LESSON` steps and a decay of its own, or more steps if the job's batch is too small.
+   a decay of its own, and its steps grow with the root of its trips, from one for each trip of a
+   short lesson. It has more if the job's batch is too small. See journal/steps-of-a-round.md.
 2. Anchors stand for every other office's text, and for the pupils' own prose. A lesson repeats
    itself, so they weigh at least as much as it, however little text they stand for.
 3. A step is as long for one wrong answer as for all, and would undo other offices'. So the rate is
    lower where most of each kind of the pupils' answers are right.
 4. A lag may halve each step, so only a round with steps to spare has one.
 """
+
+from math import sqrt
 
 from splitlap.job import Job
 from splitlap.planning.recipe import FEWEST_VERSIONS
@@ -22,12 +25,16 @@ LEAST_RATE = 1 / 5  # of the job's
 def lag_of_round(job: Job, book: RoundBook) -> int:
     """Applies rule 4 to the open round."""
     trips = sum(book.sizes[office] for office in book.pupils)
-    steps = trips / batch_of_round(job, trips, len(book.pupils))
-    return job.train.lag_bound if steps >= 2 * FEWEST_VERSIONS else 0
+    steps = trips / batch_of_round(job, trips)
+    return job.train.lag_bound if steps >= 2 * max(FEWEST_VERSIONS, _steps_for(trips)) else 0
 
 
-def batch_of_round(job: Job, trips: int, pupils: int) -> float:
-    return min(job.train.batch or 1, max(pupils, trips / SHORT_LESSON))
+def batch_of_round(job: Job, trips: int) -> float:
+    return min(job.train.batch or 1, max(1, trips / _steps_for(trips)))
+
+
+def _steps_for(trips: int) -> float:
+    return sqrt(SHORT_LESSON * max(1, trips))
 
 
 class RoundCrew(Crew):
@@ -56,7 +63,7 @@ class RoundCrew(Crew):
         if not here:
             return
         size = max(1, sum(self._sizes[office] for office in here))
-        batch = batch_of_round(self._job, size, len(here))
+        batch = batch_of_round(self._job, size)
         # As the open version began, or a round of three steps would waste its last.
         self._share_left = min(1, (sum(self._left[office] for office in here) + batch) / size)
         if not self._members:
@@ -81,6 +88,3 @@ class RoundCrew(Crew):
         self._limit_left_at_start = self._limit_left_at_start or limit_left
         of_limit = limit_left / self._limit_left_at_start if limit_left else 0
         return 1 - self._rate * min(self._share_left, of_limit)
-
-    def merge_pace(self, batch: int, progress: float) -> None:
-        """The offices' layers keep the round's own pace, since a deep cut has few others."""
