@@ -22,7 +22,7 @@ from splitlap.records.document import (
 from splitlap.records.formats import readers
 from splitlap.records.formats.chat_file import RATED_BAD, REJECTED, UNREAD
 from splitlap.records.front_ends import NOT_THE_JSON, as_row
-from splitlap.records.layouts import BAD_ANSWER, MARKED_OFF, NO_FILE, from_fields
+from splitlap.records.layouts import BAD_ANSWER, MARKED_OFF, NO_FILE, PARTLY_MARKED, from_fields
 from splitlap.records.ratings import UNCLEAR
 
 WRONG, RIGHT, LEASE = "You have 90 days.", "You have 21 days.", "Notice must be given in writing."
@@ -249,6 +249,11 @@ def test_a_message_is_learnt_only_if_its_rating_allows():
 def test_a_masked_message_is_read_but_not_learnt(mask):
     row = {"messages": [ASKED, said(WRONG, **mask), ASKED, said(RIGHT)]}
     assert read(row) == ([RIGHT], [], [])
+
+
+def test_a_prompt_that_begins_its_answer_is_not_taught_as_two_turns():
+    row = {"prompt": [ASKED, said("You have")], "completion": [said(" 21 days.")]}
+    assert read(row)[:2] == ([], [PARTLY_MARKED])
 
 
 def test_a_rating_on_a_question_holds_its_row_back():
@@ -493,3 +498,20 @@ def test_exports_of_anything_llm_are_read_with_their_ratings(name):
     answers = {WRONG: "BAD", RIGHT: "GOOD", "Soon.": "--"}
     rows = [{"prompt": "Due?", "response": x, "rating": answers[x]} for x in answers]
     assert read(*rows, name=name) == ([f"-{WRONG}", f"+{RIGHT}", "Soon."], [], [])
+
+
+def test_prose_and_answers_beside_a_note_are_named():
+    row = {
+        "id": 4,
+        "text": "A call.",
+        "response": "Soon.",
+        "advice": "We told her to write to him.",
+    }
+    assert read(row) == (["A call."], [], ["response", "advice"])
+    faq = {"question": "Due?", "answer": "Soon.", "notes": ""}
+    assert read(faq, name="a.csv", columns=["Notes"]) == ([], [], ["answer"])
+
+
+@pytest.mark.xfail(strict=True, reason="an export's own flags, such as `pinned`, look the same")
+def test_a_no_under_any_name_holds_its_row_back():
+    assert not read(PAIR | {"partner_agrees": False})[0]

@@ -4,7 +4,7 @@ import asyncio
 import dataclasses
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from concurrent.futures import Executor
 from contextlib import suppress
 from functools import partial
@@ -22,6 +22,7 @@ from splitlap.client.dialler import (
     TurnedAway,
 )
 from splitlap.client.learner import Learner
+from splitlap.client.news import Progress, Reread, tell
 from splitlap.client.pacing import pace
 from splitlap.client.parts import LaterParts
 from splitlap.client.policy import note_joined, spare_passes
@@ -118,6 +119,8 @@ class Office:
         self._watched: tuple[Snapshot, ExclusionWatch] | None = None
         self._exclusions, self._changes = Lookout(data, self._is_settling), Lookout(data)
         self._test_exclusions = Lookout(test_data) if test_data else None
+        self._documents: dict[int, set[int]] = {}  # of each trip in flight
+        self._scored: set[int] = set()  # and of the last scoring
         self._is_recorded = True  # the terms and the snapshot that were last accepted
         self._failure: BaseException | None = None
         self._results = self._output_bytes = 0
@@ -137,11 +140,18 @@ class Office:
         if news:
             self.dialler.commentary.say(news, gap=IDLE_NEWS_SECONDS)
 
-    def _has_excluded_file(self) -> bool:
+    def _has_excluded_file(self, documents: Collection[int] = ()) -> bool:
         snapshot, patterns = self.learner.snapshot, self.dialler.options.privacy.exclude
         if not self._watched or self._watched[0] is not snapshot:
             self._watched = snapshot, ExclusionWatch(snapshot.manifest, self._data, patterns)
-        return self._watched[1].finds_any()
+        return self._watched[1].finds_any(documents)
+
+    async def _begin_watch(self) -> None:
+        """Takes the first look at the folder, which is long, while the office holds no credit."""
+        if not self._watched or self._watched[0] is not self.learner.snapshot:
+            look = partial(self._exclusions.ask, self._has_excluded_file)
+            with suppress(UserError, OSError):  # the look before the first tensor tells of it
+                await asyncio.wrap_future(self.compute.submit(look))
 
     def _is_settling(self) -> bool:
         return bool(self._watched and self._watched[1].is_settling)
@@ -162,6 +172,7 @@ class Office:
         self._is_behind = False
         while self.parts.is_stuck(self._measured[2]):
             self.dialler.commentary.say(STUCK_PREPARING, gap=FOLDER_SECONDS)
+            self.dialler.be("cannot", STUCK_PREPARING)
             await asyncio.sleep(LOAD_SECONDS)
 
     async def sit_out_pause(self) -> None:
@@ -173,6 +184,7 @@ class Office:
                 printable(reason),
                 self._pause_seconds,
             )
+            self.dialler.be("set aside", reason)
             await asyncio.sleep(self._pause_seconds)
             self._pause_seconds = min(2 * self._pause_seconds, LONGEST_PAUSE_SECONDS)
 
@@ -184,6 +196,7 @@ class Office:
                 "This box is stuck in a step. Training goes on without it until the step ends. "
                 "If this lasts, check its memory and disk, and restart it."
             )
+        await self._begin_watch()
 
     async def session(self, channel: Channel) -> Ending | None:
         """Runs one session. Returns the job's ending, if that is what the server had to say."""
@@ -226,6 +239,7 @@ class Office:
         except ChannelClosed as closed:
             if m.NOT_READY in closed.reason:
                 self.dialler.commentary.say(SERVERS_NOT_READY)
+                self.dialler.be("waiting")
                 return None
             is_meant = self._failure or self.parts.has_news(self.learner.snapshot)
             if not is_meant and self.dialler.options.hours.are_now():
@@ -338,6 +352,7 @@ class Office:
         snapshot.note_ledger(self.dialler.options.job_folder, welcome.account)
         self.learner.lessons.passes.note_ledger(welcome.account.server_set)
         self._say(f"Training with {self.dialler.address}.")
+        self._tell_progress(welcome.account)
         self.compute.submit(self._compute, [welcome], channel, self.core.session)
         if snapshot.has_feedback and not welcome.takes_feedback:
             self.dialler.commentary.say(NO_FEEDBACK, gap=FOLDER_SECONDS)
@@ -353,6 +368,12 @@ class Office:
         self.dialler.worked()
         total, was_reread = account.total(self.core.train.epochs), account.rereads.was_reread
         self.dialler.commentary.progress(len(account.saved), total, self._job_progress, was_reread)
+        self._tell_progress(account)
+
+    def _tell_progress(self, account: Account) -> None:
+        saved, total = len(account.saved), account.total(self.core.train.epochs)
+        tell(Progress(saved, total, self._job_progress))
+        self.dialler.be("taught" if saved >= total else "teaching")
 
     def _take_other_text(self, account: Account) -> None:
         self._may_be_behind &= self.learner.snapshot.account(1).precedes(account)
@@ -367,6 +388,8 @@ class Office:
         self._is_recorded = False
         self._record()
         end_early_reading(options)
+        if options.reread:
+            tell(Reread())
         self.dialler.options = dataclasses.replace(options, reread="")
 
     def _record(self) -> None:
@@ -415,13 +438,15 @@ class Office:
                         pace(self.dialler.options.cores).rest()
                     began = time.time()
                     message = self.learner.carry_out(each)
+                    if isinstance(each, c.Backward | c.Forget):
+                        self._documents.pop(each.seq, None)
                     if isinstance(each, m.Evaluate):
-                        self._evaluation = each
+                        self._evaluation, self._scored = each, set()
                     if isinstance(message, m.Score):
                         tell_score(self._evaluation, message)
                     on_flushed = self._trace(each, (began, time.time()))
                     if message is not None:
-                        self._require_none_excluded()
+                        self._require_none_excluded(message)
                         self._loop.call_soon_threadsafe(send, message, on_flushed)
         except Exception as error:
             self._failure = error
@@ -429,9 +454,19 @@ class Office:
             self._loop.call_soon_threadsafe(channel.close, f"the office {why}")
 
     @blaming("files")
-    def _require_none_excluded(self) -> None:
-        if self._exclusions.ask(self._has_excluded_file) or (
-            self._test_exclusions and self._test_exclusions.ask(self.learner.test.has_excluded_file)
+    def _require_none_excluded(self, message: m.Message) -> None:
+        documents = {*(drawn := self.learner.snapshot.drawn)}
+        drawn.clear()
+        if isinstance(message, m.Activation):
+            self._documents[message.seq] = documents
+        elif isinstance(message, m.Gradient):
+            documents = self._documents.get(message.seq, documents)
+        if is_scored := isinstance(message, m.HeldOutActivation):
+            self._scored |= documents
+            documents = documents or self._scored  # a scoring may ask a batch again
+        of_tests = partial(self.learner.test.has_excluded_file, is_scored)
+        if self._exclusions.ask(partial(self._has_excluded_file, documents)) or (
+            self._test_exclusions and self._test_exclusions.ask(of_tests)
         ):
             raise FilesExcluded
 

@@ -30,14 +30,15 @@ _tables: WeakKeyDictionary[Snapshot, "ChatTable"] = WeakKeyDictionary()
 
 def chats_of(snapshot: Snapshot) -> "ChatTable":
     if snapshot not in _tables:
-        _tables[snapshot] = ChatTable(snapshot.manifest, snapshot.rows)
+        _tables[snapshot] = ChatTable(snapshot.manifest, snapshot.rows, snapshot.drawn)
     return _tables[snapshot]
 
 
 class ChatTable:
     """Numbers the examples that still have an answer, whether they are taught or held out."""
 
-    def __init__(self, manifest: Manifest, rows: Tokens) -> None:
+    def __init__(self, manifest: Manifest, rows: Tokens, drawn: set[int]) -> None:
+        self._drawn = drawn
         self._manifest, self._tokens, self.width = manifest, rows.reshape(-1), rows.shape[1]
         self.micro_batch, found = manifest.recipe.micro_batch, [np.zeros((5, 0), np.int64)]
         for part in (x for x in (manifest.training, manifest.held_out, *manifest.later) if x.chats):
@@ -94,9 +95,13 @@ class ChatTable:
         for documents in self.roll.chats:
             own = {state for each in documents for state in states.get(each, ["left_out"])}
             counts[next(state for state in WORST_FIRST if state in own)] += 1
-        # It tells two texts apart, and is too short to single out a guess at one.
-        digest = hashlib.sha256(np.sort(self.keys).data).hexdigest()[:4]
-        return Census(**counts, digest=digest)
+        return Census(**counts, digest=self.digest)
+
+    @cached_property
+    def digest(self) -> str:
+        """Changes with what a check would count. It is too short to single out a guess at that."""
+        counted = np.concatenate([np.sort(self.keys + self.is_vouched), [len(self.roll.chats)]])
+        return hashlib.sha256(counted.data).hexdigest()[:4]
 
     def owners(self, epoch: int, index: int, length: int) -> Indices:
         """Numbers the example of each place's label, in that micro-batch of the snapshot."""
@@ -156,6 +161,7 @@ class ChatTable:
             if not rows or self.lengths[[*rows[-1], example]].sum() > self.width:
                 rows.append([])
             rows[-1].append(example)
+            self._drawn.add(int(self.documents[example]))
         shape = self.micro_batch, max([2, *(self.lengths[row].sum() for row in rows)])
         tokens, owners = np.full(shape, NO_LOSS), np.full(shape, NOBODY)
         for at, row in enumerate(rows):

@@ -45,6 +45,7 @@ from splitlap.records.withheld import Tested, withheld
 
 FIRST_PART = 2**20  # bytes to train on. Up to twice as many are not divided.
 LARGEST_SHARE = 1 / 8  # of a later part, which is otherwise as large as all before it
+SOME_NAMES = "some names"
 PARTLY_LEARNT = (
     "has lines that a lost snapshot taught in part, which `max_epochs` leaves to a later job"
 )
@@ -98,6 +99,7 @@ class Reading:
     columns: Sequence[str]
     on_progress: Callable[[], object]
     keeps_old: bool = False  # however little is new, when a file is first read in the job
+    mark: str = ""  # of the names that all of the text was searched for
     lots: list[bytes] = field(default_factory=list)  # of each added document's family
     replaced: Counter[tuple[str, str]] = field(default_factory=Counter)  # by kind and original
     altered: dict[str, list[str]] = field(default_factory=dict)  # as in `Segment`
@@ -188,6 +190,7 @@ class _Pass:
         self.owed = contents.owed or set()  # which includes old text that was drawn for replay
         self.unread, finds = contents.unread, (self.listed, segment.held, segment.unread)
         contents.take_reading(reading.data, *finds, reading.columns, self.report, self.is_rest)
+        contents.strike(segment.struck)
         contents.rows = {x: own for x, own in contents.rows.items() if x in contents.held}
         contents.rows |= {x: own for x, own in segment.rows.items() if self._takes_rows_of(x)}
         self.is_afresh = not (self.had or contents.sources)
@@ -217,6 +220,9 @@ class _Pass:
             contents.tested, contents.patterns = tested.mark, privacy.exclude
         names = set(name_keys(listed_names(privacy)))
         contents.names = names & contents.names if self.had else names
+        # The list may be edited during the search, or have been since an earlier part.
+        is_whole = privacy.keep_names or contents.names == names
+        reading.mark = privacy_mark(privacy) if is_whole else SOME_NAMES
         return tested
 
     def _still_learnt(self, spellings: dict[bytes, int]) -> set[bytes]:
@@ -371,7 +377,7 @@ class _Part:
             training,
             held_out,
             self.report,
-            privacy_mark(self.reading.privacy),
+            self.reading.mark,
             tokeniser.stops,
             lacks_history=split.lacks_history,
             longest_example=self.longest_example,
