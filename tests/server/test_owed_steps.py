@@ -5,6 +5,7 @@ import torch
 
 from splitlap.job import Job, Model, Train, Wire
 from splitlap.learning.layout import Layout
+from splitlap.learning.optimizer import DEFERS_NOTHING
 from splitlap.server.collective import Collective
 from splitlap.server.replica import Replica
 
@@ -52,11 +53,19 @@ def test_only_the_momentum_is_owed_through_a_change_of_lag_and_it_lands_within_k
     assert owed[K:].sum() < 0.01 * owed.sum()
 
 
+def test_a_salvage_that_is_saved_under_a_new_lag_owes_no_more():
+    """Its state is the last generation's, and its job the next one's."""
+    state, last = trained(job_with(0, cover=1))
+    job = job_with(3, cover=1)
+    assert float(owed_in_steps(job, state, job, last).sum()) == pytest.approx(1.5, rel=0.1)
+
+
 @pytest.mark.parametrize("after", [0, 1, 3])
 @pytest.mark.parametrize(("model", "more"), [({"cover": 1}, 19 / 2), ({}, 0)], ids=["0.5", "0.4"])
 def test_what_an_earlier_release_left_in_its_mean_is_taken_once_or_never(model, more, after):
     """At a lag of 2, release 0.5.0 owed 19 times its mean. That of 0.4.0 was all in the weights."""
     state, last = trained(earlier := job_with(2, **model))
+    del state[DEFERS_NOTHING]
     state["up/mean"] = state["up/momentum"] / 2
     job = job_with(after, **model)
     assert float(owed_in_steps(job, state, earlier, last).sum()) == pytest.approx(1.5 + more, 0.1)

@@ -43,6 +43,7 @@ WHOLE_MERGES = 8  # are levelled whole: a few merges' steepest directions show t
 STIFFNESS_NORM = 2  # the longest gradient, before clipping, that a step's damping allows for
 LARGE_BLOCK = 2**20  # weights: from here a step's time is in its arithmetic and its bytes
 MOST_THREADS = 8
+DEFERS_NOTHING = "defers_nothing"  # labels a state that no server of release 0.5.0 had a part in
 DEFERRED_FOR_EACH_LAG = 10  # steps over which release 0.5.0 spread part of a lagging one
 STACKED_WEIGHTS = 2**18
 
@@ -188,9 +189,9 @@ def _fits(rule: Rule, saved: dict[str, Tensor]) -> bool:
     return soap == ("left" in saved) and (soap or rule.state.keys() <= saved.keys())
 
 
-def _owed_steps(job: Job) -> int | None:
+def _owed_steps(state: dict[str, Tensor], job: Job) -> int | None:
     """For `Soap.take_over_mean`. Release 0.4.0 deferred nothing, and its jobs have no cover."""
-    if not job.train.lag_bound:
+    if DEFERS_NOTHING in state or not job.train.lag_bound:
         return None
     return 0 if job.model.cover is UNSET else DEFERRED_FOR_EACH_LAG * job.train.lag_bound - 1
 
@@ -333,7 +334,7 @@ class BlockOptimizer:
                 for key, tensor in rule.state.items():
                     tensor.copy_(own[key])
             if isinstance(rule, Soap):
-                rule.take_over_mean(_owed_steps(saved_by or self._job))
+                rule.take_over_mean(_owed_steps(state, saved_by or self._job))
 
 
 class OwnSteps:

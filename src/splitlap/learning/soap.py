@@ -84,7 +84,7 @@ class Soap:
         """Makes a loaded `mean` safe, whatever the lag was when it was saved, and is now.
 
         Only a block with no lag keeps one. A lagging block of release 0.5.0 had there what it had
-        deferred, which was still to move the weights by `owed_steps` times that. None: no lag.
+        deferred, which was still to move the weights by `owed_steps` times that. None: no debt.
         """
         if not self._beta or (self._is_fresh and owed_steps is None):
             return

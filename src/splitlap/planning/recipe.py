@@ -292,7 +292,7 @@ def _max_lag(job: Job, facts: Facts) -> int:
     """Returns the lag that gains more time than it costs in learning.
 
     A small model fills its waits with forward passes, and only SOAP has been scored with a lag.
-    A lone server waits for no other. A lag delays part of every step, which costs the less, the
+    A lone server waits for no other. A lag shortens every step, which costs the less, the
     longer the job and the lower its rate. Answers that it leaves half learnt get rounds.
     """
     pays = trip_tokens(job) * facts.width > GRAPH_VALUES and job.train.optimizer == "soap"

@@ -18,7 +18,7 @@ from torch.nn.functional import hardshrink
 
 from splitlap.job import Job
 from splitlap.learning.layout import Layout
-from splitlap.learning.optimizer import BlockOptimizer, owners, squared_norm
+from splitlap.learning.optimizer import DEFERS_NOTHING, BlockOptimizer, owners, squared_norm
 from splitlap.learning.step_size import Factors, Pace, Step, Sums, step_size
 from splitlap.planning.pace import trip_tokens
 from splitlap.protocol.tier_messages import FEWEST_CONTRIBUTORS
@@ -150,7 +150,7 @@ class Replica:
         saved_by: Job | None = None,
     ) -> None:
         self._job, self._collective, self._shared_width = job, collective, shared_width
-        self.stopwatch = Stopwatch()
+        self.stopwatch, self._is_current = Stopwatch(), current
         owned = owners(layout, collective.size)
         self._sizes = [sum(math.prod(layout.shapes[index]) for index in run) for run in owned]
         self._crossing = crossing_for(job, self._sizes, upgraded)
@@ -382,7 +382,7 @@ class Replica:
         return self._gather_state(state, None, self._collective) if self.holds_sums else state
 
     def _own_state(self) -> dict[str, Tensor]:
-        state = {}
+        state = {DEFERS_NOTHING: torch.tensor(1)} if self._is_current else {}
         if self._stepped_at:
             state[STEPPED_AT] = torch.tensor(self._stepped_at)
         if self._fullest:
