@@ -133,6 +133,7 @@ class Listing(msgspec.Struct):
     patterns: tuple[str, ...] = ()
     stock: set[int] = set()
     struck: set[bytes] = set()
+    strays: set[str] = set()
 
     def held_by(self, name: str) -> set[bytes]:
         own = self.held.get(name)
@@ -175,6 +176,7 @@ class Contents(msgspec.Struct):
     # Pieces whose file has gone while a share was out of sight, perhaps to that share.
     strayed: set[bytes] = field(default_factory=set)
     stock: set[int] = field(default_factory=set)  # the documents that teach boilerplate
+    strays: set[str] = field(default_factory=set)  # see `Look`
     top: bytes = b""  # the folder's own path; release 0.5.0 kept none
     struck: set[bytes] = field(default_factory=set)  # plain answers that a file rates as bad
     rows: dict[str, list[Row]] = field(default_factory=dict)  # by file, as it was last read
@@ -359,11 +361,13 @@ class Contents(msgspec.Struct):
                 away.add(name)
         self.unread, self.awaited = self.unread | away, self.awaited | away
         self.expected |= {name for name in files if is_within(name, unmounted & away)}
+        self.strays |= {name for name in self.files if is_within(name, unmounted & away)}
 
     def _away(self, data: Path, listed: Listed, report: Report) -> set[str]:
         """Reports the places that hid files from the walk, or that hide them now."""
-        look = Look(data, dict.fromkeys(self.unread | self.expected) | self.files, self.mounts)
-        walked = {x for name in self.files.keys() & listed.files.keys() for x in folders_of(name)}
+        files = dict.fromkeys(self.unread | self.expected) | self.files
+        look, found = Look(data, files, self.mounts, self.strays), listed.files.keys() - self.strays
+        walked = {x for name in self.files.keys() & found for x in folders_of(name)}
         closed = {name.rstrip("/") for name in report.excluded}
         missing = (self.held.keys() | self.unread) - listed.files.keys()
         hiders = {look.hider(name) for name in missing if not is_within(name, closed)}
@@ -371,6 +375,9 @@ class Contents(msgspec.Struct):
         away |= look.still_unmounted(self.unread if self.expected else ())
         for name in sorted(away - report.skipped.keys()):
             report.skip(name, UNMOUNTED)
+        down = {x for name in away for x in (name, *folders_of(name))} & self.mounts
+        down -= set(report.mounts)
+        self.strays = {name for name in listed.files if is_within(name, down)}
         return away
 
     def _keep_unknown(

@@ -147,7 +147,7 @@ class Search:
         self.placed |= {self._paths[name]: placement(self._paths[name]) for name in names}
         self.named = self.named - names | {x for x in names if exclusions.excludes(self._paths[x])}
         stamps = {name: size_and_time(self._paths[name]) for name in names}
-        look = Look(self.data, self._files, self._listing.mounts)
+        look = Look(self.data, self._files, self._listing.mounts, self._listing.strays)
         absent = {name for name, now in stamps.items() if not now}
         gone = {x for x in absent if not (look.hider(x) or os.path.exists(self._paths[x]))}
         self.altered = {name: now for name, now in self.altered.items() if name not in names}

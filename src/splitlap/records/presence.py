@@ -31,8 +31,11 @@ Files = Mapping[str, Stamp | None]  # release 0.1.0 kept no stamps
 class Look:
     """One look at a folder, whose listing had these `files` and `mounts`."""
 
-    def __init__(self, data: Path, files: Files, mounts: Collection[str]) -> None:
-        self._data, self._files, self._mounts = data, files, mounts
+    def __init__(
+        self, data: Path, files: Files, mounts: Collection[str], strays: Collection[str] = ()
+    ) -> None:
+        """`strays` were saved under a mount point while nothing was mounted there."""
+        self._data, self._files, self._mounts, self._strays = data, files, mounts, strays
         self._is_unmounted, self._is_bare = cache(self._find_unmounted), cache(_is_bare)
 
     def hider(self, name: str) -> str | None:
@@ -71,7 +74,7 @@ class Look:
             return False
         if is_mount(path):
             return self._is_bare(path)
-        inside = (name for name in self._files if mount in folders_of(name))
+        inside = (x for x in self._files if mount in folders_of(x) and x not in self._strays)
         return not any(os.path.exists(path_of(name, self._data)) for name in inside)
 
 

@@ -46,7 +46,7 @@ class Unfinished:
     def is_out_of_reach(self) -> bool:
         listing, names = self.last.manifest.read_listing(), self.awaited()
         files = dict.fromkeys(listing.unread | listing.expected) | listing.files
-        look = Look(data := self.reading.data, files, listing.mounts)
+        look = Look(data := self.reading.data, files, listing.mounts, listing.strays)
         bare = {x for x in listing.mounts.intersection(names) if is_away(path_of(x, data))}
         bare |= look.still_unmounted(listing.unread if listing.expected else ())
         return bool(names) and all(x in bare or look.hider(x) for x in names)

@@ -669,6 +669,24 @@ def test_a_later_job_awaits_a_mount_point_that_is_not_empty(site, monkeypatch, l
     assert site.taught(whole) == Counter(LOCAL + SHARED) and not whole.manifest.pending
 
 
+@pytest.mark.parametrize("is_later", [False, True])
+def test_a_note_under_a_bare_mount_point_is_not_taken_for_its_share(site, monkeypatch, is_later):
+    for module in "folder", "presence":
+        monkeypatch.setattr(
+            f"splitlap.records.{module}.is_mount", lambda x: (x / "10.txt").exists()
+        )
+    site.open(KEEP_NAMES).note_accepted(site.node)
+    site.toggle_share()
+    site.share.mkdir()
+    site.write("share/stray.txt", LATER[0])
+    for matter in LATER[1:3]:
+        site.write("local/new.txt", matter)
+        if is_later:
+            assert later_job(site, KEEP_NAMES).manifest.pending
+        else:
+            assert site.taught(site.open(KEEP_NAMES, reread="changes")) >= Counter(SHARED)
+
+
 def test_the_learnt_text_of_an_awaited_share_is_not_new(site):
     (first := site.open(KEEP_NAMES)).note_accepted(site.node)
     job, taught = site.office.job, Taught("a", "", first.digest, "", saved=(0, 10**6))
