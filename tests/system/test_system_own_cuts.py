@@ -9,6 +9,7 @@ from splitlap.learning.layout import first_layers_a
 from splitlap.learning.model import initial_weights
 from splitlap.operator.checkpoints import load_checkpoint
 
+EXACTLY = "altered_nodes:with_no_deadlines"
 CUTS = [
     "model.client_layers=3",
     'model.cuts=[{client="client-0",layers=1,window=4},{client="client-1",layers=2,window=1}]',
@@ -25,13 +26,13 @@ def deep(lab):
 def test_in_lockstep_they_equal_unsplit_training(deep):
     deep.write_notes(offices=3, notes=6)
     job = deep.job(*EXACT, *CUTS, "train.batch=3")
-    assert_equals_unsplit_training(deep, job, deep.complete(job))
+    assert_equals_unsplit_training(deep, job, deep.complete(job, entry=EXACTLY))
 
 
 def test_so_they_do_when_a_pass_has_many_micro_batches(deep):
     deep.write_notes(offices=3, notes=6)
     job = deep.job(*EXACT, *CUTS, "train.batch=9", "train.window=4", "local.servers=1")
-    summary = deep.complete(job, entry="altered_nodes:with_no_deadlines")
+    summary = deep.complete(job, entry=EXACTLY)
     assert_equals_unsplit_training(deep, job, summary)
 
 
@@ -39,7 +40,7 @@ def test_so_they_do_above_a_frozen_layer_of_which_no_office_gets_news(deep):
     deep.write_notes(offices=3, notes=6)
     cuts = 'model.cuts=[{client="client-0",layers=2,window=1}]', "model.freezes_first=true"
     job = deep.job(*EXACT, "model.client_layers=3", *cuts, "train.batch=3")
-    assert_equals_unsplit_training(deep, job, deep.complete(job))
+    assert_equals_unsplit_training(deep, job, deep.complete(job, entry=EXACTLY))
     news = (
         {x["size"] for x in deep.events(f"client-{n}", "adopt") if not x["whole"]} for n in "01"
     )
@@ -79,5 +80,11 @@ def test_a_learns_above_the_first_layer_and_every_office_follows_its_news(deep):
     change = saved.layouts[0].views(saved.client - initial_weights(deep.model, job)[0])
     moved = [name for name, view in change.items() if view.abs().max() > 1e-3]
     assert moved == [name for name in change if name not in first_layers_a(saved.layouts[0])]
+
+
+def test_between_checkpoints_most_news_leave_a_out(deep):
+    deep.write_notes(offices=3, notes=14)
+    keys = "model.learns_a=true", "train.batch=8", "checkpoint.every_seconds=3600"
+    deep.complete(deep.job(*CUTS, *keys, "train.merge_every=1"))
     news = [x["size"] for x in deep.events("client-2", "adopt") if not x["whole"]]
     assert news.count(min(news)) > 2 * news.count(max(news))

@@ -8,7 +8,7 @@ of gradients that arrive late and that no refresh can mend, so its rule differs:
 - Lateness makes a step overshoot only where the loss curves sharply. So age damps those
   directions, and the flat ones keep a long step.
 - Every office is sent the change, so it must not list another's words. See `levelled`, and
-  `rare_steps.py` for LoRA's A.
+  `rare_steps.py` for LoRA's A. A sum that cannot wait for enough text has `filling.py`'s noise.
 """
 
 import math
@@ -19,11 +19,13 @@ from itertools import accumulate, pairwise
 from typing import Any
 
 import torch
+from msgspec import UNSET
 from torch import Tensor
 
 from splitlap import parts
 from splitlap.errors import UserError
 from splitlap.job import Job, Train
+from splitlap.learning.filling import filled
 from splitlap.learning.layout import Layout, first_layers_a, is_a
 from splitlap.learning.rare_steps import COUNTS, RareSteps
 from splitlap.learning.soap import EPSILON, TURN_EVERY, Soap
@@ -41,6 +43,7 @@ WHOLE_MERGES = 8  # are levelled whole: a few merges' steepest directions show t
 STIFFNESS_NORM = 2  # the longest gradient, before clipping, that a step's damping allows for
 LARGE_BLOCK = 2**20  # weights: from here a step's time is in its arithmetic and its bytes
 MOST_THREADS = 8
+DEFERRED_FOR_EACH_LAG = 10  # steps over which release 0.5.0 spread part of a lagging one
 STACKED_WEIGHTS = 2**18
 
 
@@ -163,8 +166,8 @@ def _rules(
     for (shape, phase, _), names in alike.items():
         most = max(1, STACKED_WEIGHTS // math.prod(shape))
         for stack in (tuple(names[at : at + most]) for at in range(0, len(names), most)):
-            boost, max_lag = train.steady_boost or 1, train.lag_bound
-            rules[stack] = Soap((len(stack), *shape), momentum, phase, device, boost, max_lag)
+            boost, lags = train.steady_boost or 1, train.lag_bound > 0
+            rules[stack] = Soap((len(stack), *shape), momentum, phase, device, boost, lags)
     return rules
 
 
@@ -185,6 +188,13 @@ def _fits(rule: Rule, saved: dict[str, Tensor]) -> bool:
     return soap == ("left" in saved) and (soap or rule.state.keys() <= saved.keys())
 
 
+def _owed_steps(job: Job) -> int | None:
+    """For `Soap.take_over_mean`. Release 0.4.0 deferred nothing, and its jobs have no cover."""
+    if not job.train.lag_bound:
+        return None
+    return 0 if job.model.cover is UNSET else DEFERRED_FOR_EACH_LAG * job.train.lag_bound - 1
+
+
 class BlockOptimizer:
     """Steps the tensors `owned` of a block. `shared` says that it is the shared client block."""
 
@@ -202,7 +212,7 @@ class BlockOptimizer:
         self._plain, self._exact = job.train.optimizer == "sgd", job.wire.codec == "fp32"
         self._rules = {} if self._plain else _rules(layout, owned, job.train, shared, device)
         self._threaded = device == "cpu" and len(owned) > 1 and self.layout.size >= LARGE_BLOCK
-        self._decay = job.train.weight_decay
+        self._job, self._decay = job, job.train.weight_decay
         self._levels = shared and job.model.adapter == "lora"
         has_a = self._levels and any(map(is_a, layout.names))
         self.rare = RareSteps(job, layout, self.layout, device) if has_a else None
@@ -215,14 +225,18 @@ class BlockOptimizer:
         step: Step,
         norm: float | None = None,
         weights: Tensor | None = None,
+        real: float | None = None,
     ) -> Tensor:
-        """What to add to the owned `weights`. `norm` is the whole sum's, if that is more."""
+        """What to add to the owned `weights`. `norm` is the whole sum's, if that is more.
+
+        With `real`, the share of its cover that a merge has, no gradient is left to wait.
+        """
         if weights is None:
-            return self._descent(gradient_sum, step, norm)
+            return self._descent(gradient_sum, step, norm, real)
         for name, view in self.layout.views(weights).items():
             if isinstance(rule := self._rules.get((name,)), FromTorch):
                 rule.weights.copy_(view)
-        change = self._descent(gradient_sum, step, norm)
+        change = self._descent(gradient_sum, step, norm, real)
         if self._decay:  # decoupled, and not of norms and biases, as is usual for AdamW
             moved = self.layout.views(change)
             for name, view in self.layout.views(weights).items():
@@ -230,7 +244,9 @@ class BlockOptimizer:
                     moved[name].sub_(view, alpha=step.rate * self._decay)
         return change
 
-    def _descent(self, gradient_sum: Tensor, step: Step, norm: float | None) -> Tensor:
+    def _descent(
+        self, gradient_sum: Tensor, step: Step, norm: float | None, real: float | None
+    ) -> Tensor:
         if norm is None:
             norm = math.sqrt(squared_norm(gradient_sum))
         if not math.isfinite(norm):
@@ -248,24 +264,25 @@ class BlockOptimizer:
         views = self.layout.views(change)
         for name in self._frozen & views.keys():  # a contribution's rounding may have reached it
             views[name].zero_()
-        of_a = self.rare.gather(views, step.rate, step.tokens) if self.rare else None
+        of_a = self.rare.gather(views, step.rate, step.tokens, bool(real)) if self.rare else None
 
         def direct(names: tuple[str, ...], rule: Rule) -> None:
             if self.rare and is_a(names[0]) and not of_a:
                 return
-            stack = torch.stack([views[name] for name in names])
+            share = of_a.real if of_a and is_a(names[0]) else real or 1
+            stack = torch.stack([filled(views[name], share) for name in names])
             if not isinstance(rule, Soap):
                 stack = rule.direction(stack[0], self.steps, damping)[None]
             elif of_a and is_a(names[0]):
                 stack = rule.direction(stack, of_a.number, damping * of_a.damping)
                 stack = levelled(stack.mT).mT * of_a.rate
             else:
-                stack = rule.direction(stack, self.steps, damping, step.at_once)
+                stack = rule.direction(stack, self.steps, damping)
             if self._levels and isinstance(rule, Soap) and not is_a(names[0]):
                 is_young = self.steps <= WHOLE_MERGES
                 stack = levelled(stack) if is_young else levelled_apart(stack, rule.right_gram())
             for name, direction in zip(names, stack, strict=True):
-                views[name].copy_(direction)
+                torch.mul(direction, math.sqrt(share), out=views[name])
 
         if self._threaded:  # the passes wait for this step, so their cores are free
             with executor("step", 1, min(MOST_THREADS, len(os.sched_getaffinity(0)))) as pool:
@@ -289,8 +306,8 @@ class BlockOptimizer:
                     state[f"{name}/{key}"] = piece.to("cpu", copy=True)
         return state
 
-    def load(self, state: dict[str, Tensor]) -> None:
-        """Takes its own tensors from the whole block's state.
+    def load(self, state: dict[str, Tensor], saved_by: Job | None = None) -> None:
+        """Takes its own tensors from the whole block's state, which that job or its own saved.
 
         State that another rule left, before a change of mode, is given up for a new warm-up.
         """
@@ -315,6 +332,8 @@ class BlockOptimizer:
             else:
                 for key, tensor in rule.state.items():
                     tensor.copy_(own[key])
+            if isinstance(rule, Soap):
+                rule.take_over_mean(_owed_steps(saved_by or self._job))
 
 
 class OwnSteps:

@@ -72,6 +72,7 @@ class Texts(Struct, frozen=True, array_like=True):
     chat_batches: Annotated[int, Meta(ge=0, le=CHECKED_BATCHES)] = 0  # taught ones, that it checks
     feedback_batches: Number = 0  # held out
     checks_recital: bool = False
+    chats_digest: Digest = ""  # as in its `Census`
 
 
 class Hello(Message, frozen=True):
@@ -101,7 +102,6 @@ class Hello(Message, frozen=True):
     has_feedback: bool = False  # so some of its trips come with a reference
     has_start: bool = False  # the block that the job started from, which makes those
     chats: Ranges = Ranges()  # the indices of its first epoch's, or the earliest, for anchors
-    secret: Annotated[bytes, Meta(max_length=32)] = b""  # see `server/locked_sums.py`
     takes_bare_results: bool = False  # in a round. Before release 0.6.0 each needed its tensor 4
 
     def __post_init__(self) -> None:

@@ -40,7 +40,6 @@ from splitlap.protocol.waits import Waits
 from splitlap.server.checksums import Term, change, checksum, step_event
 from splitlap.server.lanes import Lanes
 from splitlap.server.loans import LoanLinks, exchange, read_receipt, task_of, write_receipt
-from splitlap.server.locked_sums import Keyring, has_locks
 from splitlap.server.log_heads import LogHeads
 from splitlap.server.older_leader import exchange_as_they_do, pays_for_salvage_until
 from splitlap.server.peers import Begin
@@ -50,6 +49,7 @@ from splitlap.server.release import Release
 from splitlap.server.replica import Replica
 from splitlap.server.salvaging import (
     AtMerge,
+    Salvaged,
     States,
     may_outdate,
     origin_of,
@@ -103,12 +103,11 @@ class Member:
         replica: Replica,
         lanes: Lanes,
         anchors: Kept,
-        keyring: Keyring,
         log: EventLog,
         to_leader: Callable[[m.Message], None],
         earlier: Callable[[int], Awaitable[Contents | None]],
         room: Room,
-        salvaged: tuple[Contents, AtMerge] | None = None,
+        salvaged: tuple[Contents, Salvaged] | None = None,
     ) -> None:
         """`salvaged` has the newest checkpoint, if `start` is a merge since."""
         self.generation, self.job, self._marks = begin.generation, begin.job, begin.marks
@@ -128,20 +127,21 @@ class Member:
         self.poller = Poller(self._poll)
         self.at_barrier: asyncio.Future[AtBarrier] | None = None
         self._weights = {start.record.version: self._for_passes(start.client, replica.weights)}
-        self.salvage = start.record if salvaged else None
-        base, at = salvaged or (start, None)
-        if at:
+        base, since = salvaged or (start, None)
+        self.salvage = since.record if since else None
+        if since:
             saved_block = m.Block(base.record.block, self._whole_block(base), True, keep=True)
-            self.shard.feed.go_on(saved_block, at.news if at.job == begin.job else {})
+            is_same = since.at.job == begin.job and since.record.block == start.record.block
+            self.shard.feed.go_on(saved_block, since.at.news if is_same else {})
         self._scored = ScoredWeights(base.client, base.server, self._copy_for_passes)
         self._reference = Reference(self._starting_model)
         self._lacking_start: set[int] = set()  # the links of offices with feedback that need it
         self._decoding = asyncio.Lock()
         self._begin, self.log_heads = begin, LogHeads(log, begin)
-        self.unsaved = Unsaved[AtMerge](origin_of(begin), len(begin.members), start.record, at)
-        is_spent = bool(at and at.unstepped)
+        first, at = (since.record, since.at) if since else (start.record, None)
+        self.unsaved = Unsaved[AtMerge](origin_of(begin), len(begin.members), first, at)
         tier = len(begin.members), pays_for_salvage_until(begin, saved), begin.upgraded
-        self._gatherings = Gatherings(begin.job.train, start.record, *tier, is_spent)
+        self._gatherings = Gatherings(begin.job.train, start.record, *tier)
         self._gathered: States = start.optimizer, start.client_optimizer
         self._lines = log.copy = deque[bytes]()  # of the log, since the last merge
         self._done: Done | None = None  # the last pass
@@ -164,11 +164,8 @@ class Member:
         self._tier = executor("tier", 1)
         self._merger = executor("merge", 1)
         self._folder = executor("fold", 1)
-        self._keyring, twin = keyring, replica._collective.twin
-        # Nodes of release 0.4.0 can open no sum.
-        lock = (keyring, begin.secret) if begin.upgraded or has_locks(start) else (None, b"")
         self._shared = self._merger.submit(
-            SharedBlock, begin.job, start, twin, sizes.shape[2], *lock
+            SharedBlock, begin.job, start, replica._collective.twin, sizes.shape[2], begin.current
         )
         # The shared block after the last merge that has closed, and the one that passes run on.
         self._newest_shared = self._served = self._merger.submit(self._held)
@@ -230,9 +227,7 @@ class Member:
                     message.known_answer, self._cut_of(name).layers
                 )
                 refusal = "" if right else WRONG_ANSWER
-                if message.secret:
-                    self._keyring.secrets[name] = message.secret
-                message = replace(message, known_answer=b"", secret=b"")
+                message = replace(message, known_answer=b"")
                 self.shard.from_client(link, name, message, time.monotonic(), refusal)
             elif self._is_well_formed(link, message):
                 refusal = "" if self._is_finite(message) else OVERFLOW
@@ -740,7 +735,7 @@ class Member:
             else nullcontext()
         ):
             self.replica.step(close.batch, close.progress)
-        self._log_step("server", terms, self.replica)
+        self._log_step("server", terms, self.replica, close)
         return before
 
     def _next_for_passes(self, stepped_from: Future[Tensor], shared: Future[Tensor]) -> Tensor:
@@ -754,11 +749,13 @@ class Member:
         torch.lerp(before, weights, 2, out=both[len(client) :])
         return both
 
-    def _log_step(self, side: str, terms: list[Term], replica: Replica) -> None:
+    def _log_step(self, side: str, terms: list[Term], replica: Replica, close: t.Close) -> None:
         fields = step_event(
             self._begin.secret, side, next(self._steps[side]), terms, replica.summed
         )
         fields |= replica.made._asdict() | replica.factors.logged() | replica.stopwatch.lap()
+        if close.barrier is not None and self._begin.current:
+            fields["saves_sum"] = replica.owes_step
         self.log.write("step", self.generation, servers=len(self._begin.members), **fields)
 
     def _for_passes(self, client: Tensor, server: Tensor) -> Tensor:
@@ -886,7 +883,7 @@ class Member:
     ) -> tuple[bytes, bytes]:
         shared = self._shared.result()
         coded = shared.merge(part, step.ages, step.close)
-        self._log_step("client", terms, shared.replica)
+        self._log_step("client", terms, shared.replica, step.close)
         return coded
 
     def _merged(self, coded: tuple[bytes, bytes]) -> None:
@@ -895,10 +892,6 @@ class Member:
             self.to_leader(t.BlownUp())
         self.shard.merged(*coded)
         self.poller.now()
-
-    async def shared_block(self) -> SharedBlock:
-        """Returns it once the merges that have closed are over."""
-        return await asyncio.wrap_future(self._merger.submit(self._shared.result))
 
     def _server_at_merge(self, keeping: Keeping) -> Taken:
         """Takes the server block as it is now. Steps replace it, so it is not copied."""
