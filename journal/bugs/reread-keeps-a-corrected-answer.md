@@ -8,4 +8,4 @@
 
 **Test.** `test_a_reread_equals_a_first_reading`, a seeded machine of edits, ratings, exclusions, names and restarts. It found one more case: after a file of ratings was excluded, a reread saw no change. It has no rounds, and only short answers in chats of one turn.
 
-**Cost.** As after any edit, the other answers of a longer chat wait for the next job, and so does a long answer that was learnt before it was struck.
+**Cost.** The other answers of a longer chat are prepared again only if they were not yet learnt. A long answer that was learnt, struck and restored waits for the next job.

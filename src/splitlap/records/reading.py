@@ -88,6 +88,11 @@ def divided(entries: list[Entry], split: Split, fits: Callable[[Entry], bool]) -
     return parts
 
 
+def _is_cut(chat: Source, struck: set[bytes]) -> bool:
+    """A chat is erased whole, so its other answers must be prepared again."""
+    return 0 < sum(piece.digest in struck for piece in chat.pieces) < len(chat.pieces)
+
+
 @dataclass
 class Reading:
     data: Path
@@ -199,6 +204,7 @@ class _Pass:
                 contents.await_shares(before, reading.data, self.report)
         if earlier:
             earlier.corrected = segment.corrected
+            earlier.recalled = {x.digest for x in contents.sources if _is_cut(x, segment.struck)}
             for name in (x for x, own in segment.held.items() if own & earlier.begun):
                 self.report.skip(name, PARTLY_LEARNT)
         contents.learnt = self._still_learnt(spellings)

@@ -9,6 +9,7 @@ from snapshots import open_snapshot
 
 from splitlap.records.exclusions import IGNORE_FILE
 from splitlap.records.pseudonyms.options import Privacy
+from splitlap.records.snapshot import Snapshot
 
 FILES, QUESTIONS, NAMES = "abc", 6, ["Honeysuckle", "Wainscoting"]
 ANSWER = re.compile(r"(good answer:⟧|bad answer:⟧|⟧) *(Day [a-z]+ of [a-z])")
@@ -101,3 +102,15 @@ def test_vouched_chats_stay_in_the_job_when_their_system_prompt_is_mended(office
     assert len(machine.open("node")) == 2
     machine.rows["a"] = rows("Be brief.")
     machine.reread()
+
+
+def test_a_chats_other_answers_are_still_taught_when_one_is_rated_bad(office, tagged):
+    machine, row = Machine(office, 0), {"prompt": "When is u due?", "completion": "Day one of u"}
+    later = {"prompt": "And v?", "completion": "Day two of v", "history": [[*row.values()]]}
+    machine.rows["a"] = [later]
+    assert len(machine.open("node")) == 2
+    machine.rows["b"] = [row | {"label": False}]
+    machine.open("node", "changes")
+    snapshot = Snapshot.load(node := office.folder / "node")
+    snapshot.note_ledger(node, snapshot.account(1))  # the servers have had none of it
+    assert machine.open("node") == machine.open("fresh")
