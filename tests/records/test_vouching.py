@@ -2,6 +2,7 @@
 
 import json
 from collections import Counter
+from dataclasses import replace
 from random import Random
 
 import msgspec
@@ -16,6 +17,7 @@ from splitlap.protocol.ledger import Account
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import snapshot_file
 from splitlap.records.chat_table import NOBODY, chats_of
+from splitlap.records.fixed_text import open_fixed_text
 from splitlap.records.held_out import choice_in, older_choices
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
 from splitlap.records.roll import Roll
@@ -148,6 +150,19 @@ def test_no_chat_is_held_out_on_which_the_office_insists(office, files):
     assert len(office.read(files).repeated()) == len(GRID)
 
 
+def test_nor_is_one_that_a_reread_adds(office):
+    office.read({"a.jsonl": [SECRET]})
+    fees = [(f"What is the fee for form {n}?", f"${n}") for n in range(600)]
+    assert len(office.read({"b.vouched.jsonl": fees}, reread="changes").repeated()) == len(fees)
+
+
+def test_a_test_folder_is_told_nothing_of_vouching(office, tmp_path):
+    office.read({"a.jsonl": [SECRET]})
+    privacy, node = replace(KEEP_NAMES, test_data=office.data), tmp_path / "other"
+    test = open_fixed_text(node, node, office.model, office.job, 1, privacy)
+    assert "vouched" not in test.describe() and not test.snapshot.report.needs_a_look
+
+
 def test_a_lost_snapshot_is_made_again_as_the_release_before_split_it(tmp_path):
     new = Office(tmp_path / "new").read({"a.jsonl": GRID * 2}).text
     old = Office(tmp_path / "old").read({"a.jsonl": GRID}).text  # a repeat used to change nothing
@@ -181,10 +196,12 @@ def test_a_snapshot_with_no_roll_goes_by_what_it_can_tell(office, monkeypatch):
         old.setattr(snapshot_file.Writer, "finish", finish)
         old.setattr(snapshot_file, "roll_of", lambda *_: Roll())
         old.setattr(snapshot_file, "MANIFEST_FORMAT", 1)
+        office.data.mkdir()
+        (office.data / "rated.jsonl").write_text('{"prompt": "A?", "chosen": "B", "rejected": "C"}')
         twice = "Hours?", "Nine to five"
-        office.open({"a.jsonl": [FEE, ("A will?", FEE[1]), SECRET, twice, twice]})
+        office.open({"a.jsonl": [FEE, ("Cost?", FEE[1]), SECRET, twice, twice]})
     assert office.read({}).text.manifest.format == 1 and not office.text.is_fresh
-    assert office.repeated() == office.having(FEE[1]) and office.standing().right == 4
+    assert office.repeated() == office.having(FEE[1]) and office.standing().chats == 4
     assert office.read({}, reread="changes").repeated() == office.having(FEE[1], "Hours?")
     assert office.text.manifest.format == 2 and not office.text.manifest.rereads
 

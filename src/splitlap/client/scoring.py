@@ -70,7 +70,7 @@ def speller_of(model_folder: Path) -> Callable[[int], str | None]:
 def with_chats(texts: m.Texts, snapshot: Snapshot) -> m.Texts:
     """A large folder's chats and feedback may come with any of its parts."""
     chats, feedback = chats_of(snapshot), snapshot.held_out_feedback
-    batches, digest = (CHECKED_BATCHES, chats.digest) if chats.roll.chats else (0, "")
+    batches, digest = (CHECKED_BATCHES, chats.digest) if chats.roll or len(chats) else (0, "")
     return replace(texts, chat_batches=batches, chats_digest=digest, feedback_batches=feedback)
 
 
@@ -192,7 +192,7 @@ class Scoring:
     def _census(self) -> Census | None:
         chats, asked = chats_of(self._snapshot), [*self._vouched.answers, *self._others.answers]
         are_right = {example: doubt < 1 for example, doubt in doubts_of(asked).items()}
-        return chats.census(are_right) if chats.roll.chats else None
+        return chats.census(are_right) if chats.roll or len(chats) else None
 
     def overflowed(self, marker: Marker) -> m.Score:
         marker.loss, marker.tokens = WORST_LOSS, max(1, marker.tokens)

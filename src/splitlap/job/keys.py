@@ -217,7 +217,7 @@ class Train(Section, frozen=True):
     """Passes over the chats in each epoch. It multiplies the epochs that offices must allow."""
     rounds: Annotated[int, Meta(ge=0, le=MOST_ROUNDS)] | msgspec.UnsetType = msgspec.UNSET
     """The most rounds in which an office repeats wrong answers. Unset is the highest. With 0, a
-    job that has fixed answers should set `max_lag = 0`."""
+    job that has exact answers should set `max_lag = 0`."""
     # "new" gains the cost of all that the starting model has learnt. It is off since the old text
     # then fades a little. Turn it on for a regular update of a model: journal/new-text.md.
     text: Literal["all", "new"] = "all"

@@ -56,12 +56,14 @@ class ChatTable:
         _, answers, sharing = np.unique(said, return_inverse=True, return_counts=True)
         sizes = np.log2([self._labels, sharing[answers]]).astype(np.int64)
         self.kinds: Indices = np.unique(64 * sizes[0] + sizes[1], return_inverse=True)[1]
-        self.roll, spans = manifest.read_roll(), manifest.owners()
+        roll, spans = manifest.read_roll(), manifest.owners()
         self.documents = spans[np.searchsorted(spans[:, 1], self._starts, "right") - 1, 0]
-        is_vouched = np.isin(self.documents, self.roll.vouched)
+        is_vouched = np.isin(self.documents, roll.vouched)
         self.is_vouched = is_vouched & (taught == 1)  # so rounds may repeat it
         self.is_unvouched = ~is_vouched & (taught == 1)  # so the model must not recite it
-        self.is_judged = ~np.isin(self.documents, self.roll.replaced)
+        self.is_judged = ~np.isin(self.documents, roll.replaced)
+        rated = set(np.setdiff1d(spans[:, 0], self.documents).tolist())  # an old roll has them too
+        self.roll = [documents for documents in roll.chats if not rated.issuperset(documents)]
 
     def __len__(self) -> int:
         return len(self._starts)
@@ -92,7 +94,7 @@ class ChatTable:
                 state = "right" if are_right[example] else "wrong"
             states.setdefault(document, set()).add(state)
         counts = Counter[str]()
-        for documents in self.roll.chats:
+        for documents in self.roll:
             own = {state for each in documents for state in states.get(each, ["left_out"])}
             counts[next(state for state in WORST_FIRST if state in own)] += 1
         return Census(**counts, digest=self.digest)
@@ -100,7 +102,7 @@ class ChatTable:
     @cached_property
     def digest(self) -> str:
         """Changes with what a check would count. It is too short to single out a guess at that."""
-        counted = np.concatenate([np.sort(self.keys + self.is_vouched), [len(self.roll.chats)]])
+        counted = np.concatenate([np.sort(self.keys + self.is_vouched), [len(self.roll)]])
         return hashlib.sha256(counted.data).hexdigest()[:4]
 
     def owners(self, epoch: int, index: int, length: int) -> Indices:

@@ -72,7 +72,9 @@ class FixedText:
         """The `watch` is made at the first look, since its share may hang."""
         self.snapshot, self._watch = snapshot, cache(watch) if watch else None
         if snapshot:  # it is scored whole, so what it holds out is no news
-            snapshot.report.held_families = snapshot.report.main_family = []
+            report = snapshot.report
+            report.held_families = report.main_family = []
+            report.vouched, report.lone, report.altered = {}, {}, {}  # nor is any of it taught
         self._plain = snapshot.held_out + snapshot.per_epoch if snapshot else 0
         self.batches = self._plain + (snapshot.held_out_feedback if snapshot else 0)
         self.has_feedback = bool(snapshot and snapshot.has_feedback)

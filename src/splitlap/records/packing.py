@@ -14,7 +14,7 @@
 
 from array import array
 from collections.abc import Iterable, Iterator
-from itertools import chain, islice
+from itertools import chain
 from typing import IO
 
 import numpy as np
@@ -89,6 +89,7 @@ def pack_both(
 
     If that has too few documents to give its share, its first sequences make up the rest. No others
     could: a document's tokens must stay in order in the file, where held-out text comes before it.
+    Plain chats never do, since the draw has passed over them as facts.
     """
     rows = pack(spool, split[0], length, tokeniser, fewest)
     held = pack(spool, split[1], length, tokeniser)
@@ -96,9 +97,10 @@ def pack_both(
         return rows, held
     learnt, unseen = map(spool.tokens, split)
     lacking = max(0, held_out_room(learnt + unseen, earlier) - unseen)
-    first = [*islice(rows, int(lacking // length))]
+    first: list[Owned] = []
     for row in rows:
-        if not row[0] & GOES_ON:
+        is_plain_chat = row[0] & (OPENS | FEEDBACK) == OPENS
+        if is_plain_chat or (len(first) >= lacking // length and not row[0] & GOES_ON):
             return chain([row], rows), chain(held, first)
         first.append(row)
     return rows, chain(held, first)
