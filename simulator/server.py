@@ -378,12 +378,14 @@ class Server:
         self.term.after(seconds, then, True)
 
     def _write(self, leader: str, order: Store, found: bool) -> None:
+        number, generation = order.reference
+
         def written() -> None:
             full = self.clock.now < self.machine.disk_full_until
             if found and not full:
                 self.machine.disk.add(order.reference)
             problem = "no copy reached it" if not found else "no space left" if full else ""
-            self._to_leader(leader, f.Stored(order.reference[0], problem))
+            self._to_leader(leader, f.Stored(number, problem, generation=generation))
 
         seconds = self.machine.disk_seconds(self.tier.scenario.checkpoint_bytes)
         self.term.after(seconds + self.rng.choice([0.005, 0.02, 0.1]), written)

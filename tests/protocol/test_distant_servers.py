@@ -8,6 +8,7 @@ from test_salvage import large_job, with_unsaved_work
 
 from simulator.scenario import Fault, OfficeSpec, Scenario
 from simulator.world import World
+from splitlap.protocol.failover_messages import Stored
 
 DELAYS = [0, 0.15]  # one way
 
@@ -111,3 +112,16 @@ def test_planned_stops_and_a_crash_leave_no_live_server_out(sites, delay):
         assert len(members(run(world, 80 + 60 * turn))) == 5
         assert world.tier.generation.number == before + 2
     assert not world.tier.rollbacks
+
+
+def test_a_late_answer_about_a_salvage_is_no_copy_of_the_checkpoint_that_took_its_number():
+    world = with_unsaved_work(at_sites("aaaa", 0))
+    number, slow = world.referee.newest.record.number + 1, members(world)[2]
+    world.tier.busy_disk(slow, 100)
+    world.tier.crash(members(world)[1], 100)
+    while not (world.tier.rollbacks and world.tier.generation.host.rules.replication.holders):
+        world.clock.step()
+    rules = world.tier.generation.host.rules
+    assert rules.replication.checkpoint == number
+    rules.heard(slow, Stored(number, generation=2), world.clock.now)
+    assert slow not in rules.replication.holders

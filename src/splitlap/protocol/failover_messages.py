@@ -94,6 +94,8 @@ class Salvage(msgspec.Struct, frozen=True):
 class Veto(Message, frozen=True):
     """In place of an offer: nothing that the last generation has not saved may be kept."""
 
+    defect: str = ""  # the exception that this server's rules raised in it, if that is why
+
 
 class Probed(Message, frozen=True):
     unreached: tuple[str, ...]
@@ -110,6 +112,7 @@ class Stored(Message, frozen=True):
     checkpoint: int
     problem: str = ""
     is_salvage: bool = False  # as the `Store` was
+    generation: int = 0  # of that checkpoint, whose number a later one may take. 0.5.0 omits it
 
 
 ToFailover = Heartbeat | Probed | Leaving | Stored  # the leader's other rules never see these
@@ -183,6 +186,7 @@ class Open(Effect):
 
     members: list[str]  # in rank order, this server first
     salvage: Salvage | None = None
+    defect: str = ""  # that ended the last generation, as in a `Veto`
 
 
 @dataclass(slots=True)

@@ -286,7 +286,7 @@ class Failover(Core):
             self._departure_at = now
             self.lineup.leaving.add(server)
             self.probation.excuse(server, now)
-        elif isinstance(message, f.Stored):
+        elif isinstance(message, f.Stored) and self._is_of_this_generation(message):
             self.replication.stored(server, message.checkpoint, message.problem, now)
 
     def unreached_by(self, servers: Collection[str]) -> None:
@@ -399,6 +399,9 @@ class Failover(Core):
             ours = f.LeaderHeartbeat(self._rides_outage, self._is_leaving, health, needs_all)
             for server in sorted(self.lineup.linked):
                 self.emit(f.Tell(server, ours))
+
+    def _is_of_this_generation(self, stored: f.Stored) -> bool:
+        return self.leader is not None and stored.generation in (0, self.leader.generation)
 
     def _count_stalls(self) -> None:
         for server, seconds in self._stalls.ended(self.now).items():
@@ -568,7 +571,8 @@ class Failover(Core):
         if self.muster.loading - self._together:
             self._departure_at = self.now
         self._uncopied = salvage.offer if salvage and not salvage.is_planned else None
-        self.emit(f.Open(members, salvage))
+        defects = (each.defect for each in self._offers.values() if isinstance(each, f.Veto))
+        self.emit(f.Open(members, salvage, max(defects, default="")))
 
     def _choose_salvage(self, members: list[str]) -> f.Salvage | None:
         unbroken = self.lineup.unbroken | ({self.name} if self._was_member else set())

@@ -6,7 +6,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
-from typing import cast
+from typing import NoReturn, cast
 
 from msgspec.structs import replace
 
@@ -95,9 +95,13 @@ async def require_workable(job: Job, watch: Watch, engine: Engine) -> None:
     try:
         await asyncio.to_thread(require_room, job, engine.shape.width, engine.shape.client.size)
     except UserError as error:
-        status = waiting_status(job, watch.own_commit, f"It cannot go on, since {error}")
-        await watch.apply(End(replace(status, ending="failed"), job))
-        raise GenerationOver(status.notice) from error
+        await _fail(job, watch, f"It cannot go on, since {error}")
+
+
+async def _fail(job: Job, watch: Watch, notice: str) -> NoReturn:
+    status = waiting_status(job, watch.own_commit, notice)
+    await watch.apply(End(replace(status, ending="failed"), job))
+    raise GenerationOver(notice)
 
 
 async def open_generation(
@@ -107,8 +111,11 @@ async def open_generation(
     watch: Watch,
     engine: Engine,
     salvage: Salvage | None = None,
+    defect: str = "",
 ) -> Begin:
     """Claims the next generation, after which no earlier leader can commit."""
+    if notice := endings.after_defect(watch.own_commit, defect):
+        await _fail(job, watch, notice)
     servers, shape = watch.roster.servers, (engine.shape.width, engine.shape.client.size)
     if not servers.keys() >= set(members):
         raise GenerationOver("a server has been revoked")
@@ -116,7 +123,7 @@ async def open_generation(
     offer = salvage.offer if salvage else None
     rollback = watch.own_commit.running and not salvage
     step = Open(tuple(members), engine.fingerprint, shape, is_same, mark, time.time(), offer)
-    await watch.apply(step)
+    await watch.apply(replace(step, follows_defect=bool(defect)))
     commit, addresses = watch.own_commit, {name: servers[name] for name in members}
     restore = restore_mark(commit.restores, commit.generation)
     past = rollback, commit.marks, restore

@@ -38,6 +38,7 @@ from splitlap.protocol.shard.pipeline import Pass
 from splitlap.protocol.status import ServerLoad
 from splitlap.protocol.waits import Waits
 from splitlap.server.checksums import Term, change, checksum, step_event
+from splitlap.server.defects import guard
 from splitlap.server.lanes import Lanes
 from splitlap.server.loans import LoanLinks, exchange, read_receipt, task_of, write_receipt
 from splitlap.server.locked_sums import Keyring, has_locks
@@ -204,7 +205,8 @@ class Member:
         try:
             async with asyncio.timeout(None) as end:
                 self._ends[link] = end
-                await self._take_messages(link, channel, hello)
+                with guard(self.poller.fail):
+                    await self._take_messages(link, channel, hello)
         except ChannelClosed:
             pass
         except TimeoutError:
@@ -214,7 +216,8 @@ class Member:
             del self._ends[link]
             self._lacking_start.discard(link)
             self._channels.pop(link, None)
-            self.shard.disconnected(link)
+            with guard(self.poller.fail):
+                self.shard.disconnected(link)
             self.poller.soon()
         return self._releases.pop(channel, None) or self._hang_ups.pop(link, None)
 
@@ -837,7 +840,8 @@ class Member:
             del self._weights[version]
 
     def _flushed(self, link: int) -> None:
-        self.shard.flushed(link)
+        with guard(self.poller.fail):
+            self.shard.flushed(link)
         self.poller.soon()
 
     def _fold(

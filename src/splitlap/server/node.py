@@ -36,6 +36,7 @@ from splitlap.server.absentees import keep_reporting_commit, keep_telling, overh
 from splitlap.server.bequests import ANCHORS_PATH, bequeath, inherit, keep_bequeathing, keep_spares
 from splitlap.server.collective import EXCHANGE_PATH
 from splitlap.server.copies import Copies
+from splitlap.server.defects import guard
 from splitlap.server.engine import Engine
 from splitlap.server.enrol import NO_REGISTRY, ServerIdentity, open_server, serve
 from splitlap.server.gathering import Gathering
@@ -263,7 +264,7 @@ class Node:
         self.upkeep = Upkeep(watch, self.copies, folder)
         self.health = Health(watch, self.copies, folder)
         supplies.to_spare = self.health.bytes_to_spare
-        self.tier = Tier(watch, self.copies, log, self._track)
+        self.tier = Tier(watch, self.copies, log, self._track, self.health.disk_hangs)
         self._channels: dict[Channel, float] = {}  # with the time at which each was let in
         self._sightings = watch.server.sightings
         self._arrived: dict[Channel, str] = {}  # offices that came to train, and why each may leave
@@ -283,7 +284,8 @@ class Node:
                 return
             if channel.peer.role == "server" and channel.path.startswith(LOANS_PATH):
                 if self.tier.member:
-                    await self.tier.member.loans.serve(channel)
+                    with guard(self.tier.member.poller.fail):
+                        await self.tier.member.loans.serve(channel)
                 return
             if channel.peer.role == "server" and channel.path == ANCHORS_PATH:
                 await inherit(channel, self.tier.anchors, self.watch, self.is_member)
@@ -675,7 +677,8 @@ class Node:
                 del self._channels[channel]
                 self._client_bytes += _client_traffic(channel)
             if self.tier.member is not None:
-                self._load = self.tier.member.report(self._wire_bytes(), self._memory())
+                with guard(self.tier.member.poller.fail):
+                    self._load = self.tier.member.report(self._wire_bytes(), self._memory())
             if (
                 time.monotonic() - logged_at > LOAD_EVENT_SECONDS
                 and self.watch.commit.final is None

@@ -16,7 +16,7 @@ from splitlap.protocol.effects import Effect, Log
 from splitlap.protocol.generation import LEASE_SECONDS, Failover
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.messages import Ended, Message
-from splitlap.protocol.salvage import Unsaved
+from splitlap.protocol.salvage import Origin, Unsaved
 from splitlap.protocol.shard import kept
 from splitlap.protocol.tier_messages import Copied
 from splitlap.server import peers
@@ -29,7 +29,9 @@ from splitlap.server.committer import (
     require_workable,
 )
 from splitlap.server.copies import Copies, Files, without_tensors
+from splitlap.server.defects import defect_of, guard
 from splitlap.server.engine import Engine
+from splitlap.server.health import HUNG
 from splitlap.server.member import Member
 from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller, first_of
@@ -66,8 +68,14 @@ class Tier:
     _poller: Poller
 
     def __init__(
-        self, watch: Watch, copies: Copies, log: BackgroundLog, track: Callable[[Channel], None]
+        self,
+        watch: Watch,
+        copies: Copies,
+        log: BackgroundLog,
+        track: Callable[[Channel], None],
+        disk_hangs: asyncio.Event,
     ) -> None:
+        self._disk_hangs = disk_hangs
         self.watch, self.copies, self.log, self._track = watch, copies, log, track
         self.name, self.meeting = (
             watch.server.name,
@@ -84,8 +92,10 @@ class Tier:
         self.anchors = kept.Kept()  # which it may inherit while its engine loads
         self._releases: set[asyncio.Future[None]] = set()  # of the leader's lease, under way
         self._unsaved: Unsaved[AtMerge] | None = None  # of its last generation
+        self._defect: tuple[Origin, str] = (), ""  # the last, with the generation that it ended
         self._untrained: Contents | None = None  # until the first checkpoint: drawing it is slow
         # What lasts until the next `End`.
+        self._origin: Origin | None = None  # of the generation that it takes part in
         self._offered: Salvaged | None = None
         self._links: dict[str, Channel] = {}  # the leader's to the others, or the one to the leader
         self._tasks: set[asyncio.Task[None]] = set()
@@ -135,7 +145,9 @@ class Tier:
         self._poller.soon()
         try:
             while True:  # a link that is closed here gives no more messages
-                self._from_server(name, await channel.receive(peers.DECODER))
+                message = await channel.receive(peers.DECODER)
+                with guard(self._fail):
+                    self._from_server(name, message)
         except ChannelClosed as closed:
             if self._links.get(name) is channel:
                 self._lose(name, closed.reason)
@@ -195,8 +207,23 @@ class Tier:
         self._rules.view = self._view()
         self._rules.checkpoint_bytes = self.copies.room.checkpoint_bytes
         self._engine.anchors.keep_only(self.watch.offices)  # even while no generation runs
-        for effect in self._rules.poll(now):
-            self._carry_out(effect)
+        effects: list[Effect] = []
+        with guard(self._fail):
+            effects = self._rules.poll(now)
+        for effect in effects:
+            with guard(self._fail):
+                self._carry_out(effect)
+
+    def _fail(self, error: BaseException) -> None:
+        """Ends the generation for a defect of its rules, and the process for any other error."""
+        if not (self._origin and (defect := defect_of(error))):
+            self._poller.fail(error)
+            return
+        _log.error("This is a bug of splitlap. Please report it.", exc_info=error)
+        self._defect = self._origin, f"{defect} on {self.name}"
+        self._clear_away()
+        self._rules.end(f"this server's rules raised {defect}", time.monotonic())
+        self._poller.soon()
 
     def _carry_out(self, effect: Effect) -> None:
         match effect:
@@ -214,8 +241,8 @@ class Tier:
                 self._spawn(self._knock(server))
             case f.Prepare():
                 self._spawn(self._prepare())
-            case f.Open(members, salvage) if self._prepared:
-                self._spawn(self._lead(members, *self._prepared, salvage))
+            case f.Open() if self._prepared:
+                self._spawn(self._lead(effect, *self._prepared))
                 self._prepared = None
             case f.Tell(server, message):
                 self._send(server, message)
@@ -267,7 +294,7 @@ class Tier:
                     self.notices.say(str(error))
                 self._rules.end(str(error), time.monotonic())
             except Exception as error:
-                self._poller.fail(error)
+                self._fail(error)
             self._poller.now()
 
         self._tasks.add(task := asyncio.create_task(work))
@@ -276,7 +303,7 @@ class Tier:
     def _clear_away(self) -> None:
         while self._tasks:
             self._tasks.pop().cancel()
-        self.member = self.notices.status = self._committer = self._prepared = None
+        self.member = self.notices.status = self._committer = self._prepared = self._origin = None
         self._cleanup.close()
         self.meeting.clear()
         self._early.clear()
@@ -401,9 +428,11 @@ class Tier:
         """Tells whether it has a merge of that record's last generation, and frees any other."""
         if self._unsaved and not (commit.running and self._unsaved.origin == last_origin(commit)):
             self._unsaved = None
-        return self._unsaved is not None
+        return self._unsaved is not None or self._defect[0] == last_origin(commit)
 
     async def _offer(self, commit: Commit, base: Record) -> f.Offer | f.Veto | None:
+        if self._defect[0] == last_origin(commit):
+            return f.Veto(self._defect[1])
         assert self._unsaved
         if self._unsaved.is_doubted:
             return f.Veto()
@@ -429,9 +458,12 @@ class Tier:
         lines = partial(
             keep_stranded, self.watch.folder, reference.generation, number, stranded, is_salvage
         )
-        problem = await self.copies.keep(reference, sources, lines if stranded else None)
+        if self._disk_hangs.is_set():  # or a salvage would keep all offices waiting for this copy
+            problem = HUNG
+        else:
+            problem = await self.copies.keep(reference, sources, lines if stranded else None)
         self.log.write("reached", reference.generation, point="store", checkpoint=number)
-        self._to_leader(leader, f.Stored(number, problem, is_salvage))
+        self._to_leader(leader, f.Stored(number, problem, is_salvage, reference.generation))
 
     # Following.
 
@@ -508,16 +540,16 @@ class Tier:
                 self.notices.publish(regrouping_status(job, self.watch, record, notice))
             await asyncio.sleep(1)
 
-    async def _lead(
-        self, members: list[str], job: Job, start: Contents, salvage: f.Salvage | None
-    ) -> None:
-        watch, engine = self.watch, self._engine
+    async def _lead(self, order: f.Open, job: Job, start: Contents) -> None:
+        watch, engine, members = self.watch, self._engine, order.members
         self._invited_to = watch.own_commit.generation + 1
         gathered = (
             {} if start.record.number else await asyncio.to_thread(read_offices, watch.registry)
         )
         self._spawn(self._report_unwritten(job, start.record))
-        begin = await open_generation(job, start, members, watch, engine, salvage)
+        begin = await open_generation(
+            job, start, members, watch, engine, order.salvage, order.defect
+        )
         own = self._take_up_salvage(begin)
         for server in members[1:]:
             self._send(server, begin)
@@ -595,6 +627,7 @@ class Tier:
         self, leader: str, begin: Begin, start: Contents, own: Salvaged | None
     ) -> Member:
         engine, to_leader = self._engine, partial(self._to_leader, leader)
+        self._origin = origin_of(begin)
         await engine.load(begin.job)
         start = await engine.fitted(start, begin.job)
         self.log.write("reached", begin.generation, point="checkpoint")

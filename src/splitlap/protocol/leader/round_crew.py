@@ -54,8 +54,9 @@ class RoundCrew(Crew):
         self._take_roll(roll)
         # Offices in shifts still take turns, however many steps they make in rounds.
         self.turns.count_alone(only=self._apart)
+        work = {**roll.work, **roll.gone}  # one that was given up may have come back just now
         stakes: dict[str, float] = {
-            x: size - left for x, (left, size) in {**roll.work, **roll.gone}.items() if left < size
+            x: size - left for x, (left, size) in work.items() if left < size
         }
         here = self._sizes.keys() & self._ready
         self._members = {office for office in here if self._left[office]}
@@ -72,7 +73,7 @@ class RoundCrew(Crew):
         self.pupils = frozenset(here)  # anchors hold the chats of one that has gone
         for office in here & stakes.keys():
             chats = self._chats[office] * self._job.train.most_passes
-            stakes[office] *= 1 - chats / roll.work[office][1]
+            stakes[office] *= 1 - chats / work[office][1]
         stakes = {office: stake for office, stake in stakes.items() if stake > 0}
         self._anchor(stakes, set(stakes), min(size, sum(stakes.values())))
 

@@ -93,6 +93,7 @@ class Open(Struct, frozen=True):
     mark: int  # random
     at: float
     salvage: Offer | None = None  # the last generation's unsaved work, from which this one goes on
+    follows_defect: bool = False
 
 
 class Save(Struct, frozen=True):
@@ -249,6 +250,7 @@ def _step(state: State, step: Step) -> Commit:
                 model=step.model,
                 shape=step.shape,
                 rollbacks=commit.rollbacks + (has_failed and not salvage),
+                defects=commit.defects + step.follows_defect,
                 running=True,
                 began_at=commit.began_at if commit.has_begun else step.at,
                 score_in_seconds=wait if is_unbroken else 0,
@@ -308,6 +310,7 @@ def _saved(commit: Commit, save: Save) -> Commit:
         verdict=_with_doubt(verdict, model, commit.verdict),
         next_checkpoint=number + 1,
         salvages=commit.salvages + save.is_salvage,
+        defects=0 if save.has_work else commit.defects,
         gathers=commit.gathers and not save.has_work,
         renews_grace=False,
     ).awaiting(commit.awaited)

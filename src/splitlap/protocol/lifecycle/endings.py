@@ -10,6 +10,8 @@ from splitlap.protocol.lifecycle.commands import Close
 from splitlap.protocol.lifecycle.state import Commit, Reference
 from splitlap.protocol.status import Ending, Status
 
+MOST_DEFECTS = 3
+
 
 def without_start(
     commit: Commit, silent: Sequence[str], is_lost: bool, is_stopping: bool
@@ -29,6 +31,17 @@ def without_start(
     if is_lost or is_stopping:
         return "failed", f"{lack} Restore a server's folder and resume, or export an older one."
     return None, f"{lack} Waiting for a server that cannot read its copy."
+
+
+def after_defect(commit: Commit, defect: str) -> str:
+    """Returns the notice with which the job fails, if one more generation would be in vain."""
+    if not defect or commit.defects + 1 < MOST_DEFECTS:
+        return ""
+    return (
+        f"A bug of splitlap has ended {MOST_DEFECTS} generations in a row ({defect}). All saved "
+        "work is kept, and that server's log has the details. Please report it. `splitlap resume` "
+        "tries again, and other settings or revoking an office may get around it."
+    )
 
 
 def after_losing(

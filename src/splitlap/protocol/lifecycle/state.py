@@ -114,6 +114,9 @@ class Commit(Struct, frozen=True, kw_only=True):
     next_checkpoint: int = 1
     rollbacks: int = 0
     salvages: int = 0
+    defects: int = (
+        0  # generations that an exception of the rules has ended, with nothing saved since
+    )
     running: bool = False  # the generation may have unsaved work
     score_in_seconds: float = 0  # from a regrouping until the next evaluation is due
     began_at: float | None = None  # Unix time of the first generation
@@ -268,7 +271,7 @@ class Commit(Struct, frozen=True, kw_only=True):
         if self.final is None:
             return self
         renews = self.renews_grace or self.is_incomplete
-        own = replace(self, was_over=self.was_over or self.final.ending != "stopped")
+        own = replace(self, was_over=self.was_over or self.final.ending != "stopped", defects=0)
         return replace(
             own, final=None, resumed_at=now, gathers=True, gathered_seconds=0, renews_grace=renews
         )

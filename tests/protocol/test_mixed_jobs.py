@@ -1,0 +1,26 @@
+"""Jobs that mix every feature: quick seeds, and the cases that mixing has shown."""
+
+import pytest
+
+from simulator.mixed import simulate_mixed
+from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
+from simulator.world import World
+from splitlap.job import Train
+
+
+@pytest.mark.parametrize("first", [0, 10])
+def test_every_promise_holds(first):
+    for seed in range(first, first + 10):
+        assert simulate_mixed(seed).status.ending
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_dismissed_office_may_come_and_go_in_a_round(seed):
+    offices = tuple(OfficeSpec(f"client-{n}", 200, chats=12, compute=0.1) for n in range(2))
+    job = make_job(Train(sequence_length=TOKENS, batch=4, max_lag=2), every_seconds=2)
+    world = World(Scenario(job, offices, 1, (Fault("dismiss", 1),), seed=seed))
+    while not (world.referee.counts["round"] and world.tier.generation.number > 1):
+        world.clock.step()
+    for turn in range(5):
+        world.tier.process.after(2 + 4 * turn, world.hit, Fault("crash", 0, 2))
+    assert world.run().status.ending == "complete"
