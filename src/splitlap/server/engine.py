@@ -20,12 +20,11 @@ from splitlap.protocol.shard.admission import Budget
 from splitlap.protocol.shard.kept import Kept
 from splitlap.server.collective import Collective
 from splitlap.server.lanes import SHARE_OF_TRIP, Lanes
-from splitlap.server.locked_sums import Keyring
 from splitlap.server.member import Member
 from splitlap.server.peers import Begin
 from splitlap.server.remains import Remains
 from splitlap.server.replica import Replica
-from splitlap.server.salvaging import Salvaged
+from splitlap.server.salvaging import Salvaged, fit_to_save
 from splitlap.server.widening import widened
 from splitlap.server.worker import Item, Sizes, Task
 from splitlap.storage.commit import Commit
@@ -57,7 +56,6 @@ class Engine:
         self.shape = self.shape_of(job)
         self._loaded_for = job
         self.anchors, self.remains = Kept(), Remains()
-        self._keyring = Keyring()
 
     def require_model(self, commit: Commit) -> None:
         if commit.model not in ("", self.fingerprint):
@@ -131,14 +129,22 @@ class Engine:
         """
         job, record = begin.job, base.record
         start = salvaged.after(base) if salvaged else base
+        to_save = (
+            salvaged.at if salvaged and begin.salvage and not begin.salvage.is_planned else None
+        )
+        if to_save and begin.current:
+            given = start, to_save, begin, collective.twin, self.sizes.shape[2]
+            start, to_save = await asyncio.to_thread(fit_to_save, *given)
         self.lanes.forget_pace()  # a pause or a drain's last passes may have set it
         self.remains.free()
         block = self.shape.server, job, collective, start.server, start.optimizer
-        replica = await asyncio.to_thread(Replica, *block, upgraded=begin.upgraded)
+        replica = await asyncio.to_thread(
+            Replica, *block, upgraded=begin.upgraded, current=begin.current, saved_by=start.job
+        )
         self.anchors.code_by(job.wire)
         self.anchors.generation = begin.generation
-        parts = self.sizes, replica, self.lanes, self.anchors, self._keyring
-        since = (base, salvaged.at) if salvaged else None
+        parts = self.sizes, replica, self.lanes, self.anchors
+        since = (base, salvaged) if salvaged else None
         member = Member(begin, start, *parts, log, to_leader, earlier, room, since)
         log.write(
             "resume",
@@ -157,8 +163,8 @@ class Engine:
                 salvage_fields(salvaged.record, begin.salvage) if salvaged and begin.salvage else {}
             ),
         )
-        if salvaged and begin.salvage and not begin.salvage.is_planned:
-            member.save_start(start, salvaged.at)
+        if to_save:
+            member.save_start(start, to_save)
         _log.info(
             "Generation %d begins at checkpoint %d%s with %s, led by %s.",
             begin.generation,

@@ -1,13 +1,14 @@
 """Turns a server's last whole merge into a generation's start. `protocol/salvage.py` has the rules.
 
-The weights are those of the merge, and so is every sum of gradients that waits for a step. The
-optimizers' moments are sharded, and a dead server's are gone, so all are as last gathered.
+The weights are those of the merge, and so is every sum of gradients that waits for a step. No
+checkpoint may hold those sums, so the survivors step them first. The optimizers' moments are
+sharded, and a dead server's are gone, so all are as last gathered.
 """
 
 import hashlib
 import zlib
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import cast
 
@@ -23,8 +24,9 @@ from splitlap.protocol.ledger import BlockId, Record
 from splitlap.protocol.messages import Block
 from splitlap.protocol.salvage import Origin, Unsaved
 from splitlap.server.collective import Collective
-from splitlap.server.locked_sums import WAITING, is_sum
 from splitlap.server.peers import Begin
+from splitlap.server.replica import WAITING
+from splitlap.server.shared_block import SharedBlock, holds_sum
 from splitlap.storage.commit import Commit, restore_mark
 from splitlap.storage.contents import Contents, read_sealed, to_file
 from splitlap.storage.events import event_line
@@ -66,6 +68,24 @@ class Salvaged:
         return Contents(self.record, at.job, at.client, at.server, above, base.layouts, below)
 
 
+def fit_to_save(
+    start: Contents, at: AtMerge, begin: Begin, group: Collective, width: int
+) -> tuple[Contents, AtMerge]:
+    """Steps the sums that wait in a salvage. All members must call it together.
+
+    Its shared block is then one that no office has, so it goes by this generation's number.
+    """
+    if not holds_sum(start):
+        state = {key: x for key, x in start.client_optimizer.items() if not key.startswith(WAITING)}
+        return replace(start, client_optimizer=state), at
+    shared = SharedBlock(begin.job, start, group, width)
+    shared.step_what_waits(begin.job, start)
+    record = msgspec.structs.replace(start.record, generation=begin.generation)
+    state, weights = shared.replica.optimizer_state(), shared.replica.weights
+    start = replace(start, record=record, client=shared.held, client_optimizer=state)
+    return start, replace(at, client=shared.held, unrounded_client=weights)
+
+
 def origin_of(begin: Begin) -> Origin:
     return begin.generation, *begin.marks[-1:], begin.restore
 
@@ -91,13 +111,13 @@ def earlier_moments(state: dict[str, Tensor], lags: bool = False) -> dict[str, T
     """Takes from an earlier optimizer state what stays true once the weights have moved on.
 
     Its momentum and its waiting sums have since reached the weights, and must not do so again.
-    So have the parts of steps that SOAP deferred, which are its `mean` if the block `lags`.
+    So have the parts of steps that release 0.5.0 deferred, which are SOAP's `mean` if it `lags`.
     """
     spent = ("/momentum", "/mean") if lags else "/momentum"
     return {
         key: tensor.new_zeros(()).expand_as(tensor) if key.endswith(spent) else tensor
         for key, tensor in state.items()
-        if not (key.startswith(WAITING) or is_sum(key))
+        if not key.startswith(WAITING)
     }
 
 
