@@ -142,6 +142,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [Deaths, pauses and slow servers at peak](failures-at-peak.md)
 - [Regrouping from memory](regrouping-from-memory.md)
 - [Whom a regrouping waits for](waiting-for-live-servers.md)
+- [An exception in the rules](exceptions-in-the-rules.md)
 - [The ledger: two sets, one session, one commit](ledger.md)
 - [Failover in the pure core, and the stalls that it removed](failover.md)
 - [A server's loss: roll everyone back, or carry on](server-loss.md)

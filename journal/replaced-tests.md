@@ -411,3 +411,15 @@ No fault, limit, timing or seed changed. Each of these awaits its independent ch
 | test_salvage: deferred steps among the missed versions; test_lagged_steps: the whole rate in a flat direction | Deleted with deferral. test_owed_steps replaces them. |
 | test_waiting_merges | A job that ends must have A's gradients in its weights, at K = 0 too, and an old checkpoint's sum is stepped however thin. |
 | `simulator/member`, `benchmarks/record` | A round's client half is waived, and may not be merged. The record wants no sum in any checkpoint, and no lock. Its blackouts wait for a save, and no longer for a saved sum. An office's new learner forgets the last one's gradients, which ends the false alarm of seed 902. |
+
+## With regroupings that wait for live servers
+
+Each of these awaits its independent check.
+
+| test or benchmark | change |
+|---|---|
+| test_salvage: `..._while_the_start_is_scored_and_the_start_gets_its_score` | It wanted three offices' scores of the start by 60 s, on seed 0. With the old rules that held for only 9 of seeds 0 to 19, and took up to 100 s. A regrouping that is 0.5 s quicker made seed 0 one of the others. It now runs four seeds, with no limit in seconds, and wants those scores by the fourth evaluation, the start's being the first. |
+| test_failover, test_sick_servers: the views that they build | `alive` has names in place of a count, and one test gives servers up through `Muster`. `..._do_not_outnumber_a_leader` renews its view before its poll at 30 s, since an old view now ends the lead. |
+| test_upkeep: `..._a_generations_number_is_used_again` | Its mock has one more field. |
+| `simulator/member` | A round's client half may also be waived if its server half is with a lender. Rounds and loans had never met in a seed. |
+| `simulator/mixed` (new) | While offices keep arriving, the limit on a drain leaves out the time of its scoring, which is a known issue. |

@@ -64,6 +64,7 @@ class Replicas:
         self._weights = list(start.server)
         self._lengths: dict[int, int] = {}  # of that list, by merge
         self._taken = set(start.server)  # with the sums that wait for a step
+        self.lent: set[Key] = set()  # whose lenders add them, as their version is settled
         self._sums: defaultdict[int, list[Key]] = defaultdict(list)
         self._arrived: defaultdict[int, list[tuple[Process, Callable[[], None]]]] = defaultdict(
             list
@@ -91,7 +92,7 @@ class Replicas:
 
     def waive(self, keys: list[Key], merge: int) -> None:
         """The shared block owes a round's trips nothing, so it has them with their server half."""
-        are_excused = all(is_round(key[1]) and key in self._taken for key in keys)
+        are_excused = all(is_round(x[1]) and (x in self._taken or x in self.lent) for x in keys)
         require(are_excused, "complete", "the client halves of {} were waived", keys)
         self._folded[merge] += [Term(key, 0, merge - 1) for key in keys]
 
@@ -322,7 +323,9 @@ class Member:
                 lag, train = self._open_version - version, self.scenario.job.train
                 within = lag <= train.lag_bound or not train.refreshes
                 require(within, "fresh", "{} joined with a lag of {}", gradient, lag)
-                if not effect.is_lent:
+                if effect.is_lent:
+                    self.replicas.lent.update(term.key for term in gradient)
+                else:
                     self.replicas.accumulate(gradient, self._open_version)
             case s.TargetPass(_, _, version):
                 is_kept = version in self.shard.versions_in_use()

@@ -1,7 +1,7 @@
 """Jobs that draw each feature by itself, so that any two meet: the other families keep them apart.
 
 Some faults come at a time, and some wait for a phase of the leader's. The referee's promises hold
-in all of them, but no limit on what a fault may cost.
+in all of them, and so do the tier's limits on time.
 """
 
 from collections.abc import Callable
@@ -30,6 +30,7 @@ PHASES: dict[str, Callable[[Leader], object]] = {
     "save": lambda leader: leader.open,
 }
 IN_A_PHASE = ("crash", "crash", "lose_connection", "crash_server", "restart", "stop", *ORDERS)
+ARRIVALS = tuple(Fault("crash", at, 3, at // 2) for at in range(2, 120, 2))
 WATCH_SECONDS = 0.2
 
 
@@ -39,7 +40,10 @@ def simulate_mixed(seed: int) -> Result:
     has_hours = rng.random() < 0.4
     drawn = draw_absences(seed) if has_hours else rng.choice([draw, draw, draw_with_loans])(seed)
     scenario = _with_faults(_with_servers(_with_text(drawn, rng), rng), rng, has_hours)
+    arrivals = ARRIVALS if rng.random() < 0.2 else ()
+    scenario = replace(scenario, faults=(*scenario.faults, *arrivals))
     world = OfficeHours(scenario) if has_hours else World(scenario)
+    world.tier.excuses_scoring = bool(arrivals)  # see docs/known-issues.md
     for _ in range(rng.choice([0, 2, 6])):
         _hit_in(world, PHASES[rng.choice([*PHASES, "round"])], _fault(rng, IN_A_PHASE, 2))
     result = World.run(world)  # a model may be withheld here, since servers die
@@ -75,8 +79,6 @@ def _with_faults(scenario: Scenario, rng: Random, has_hours: bool) -> Scenario:
     for kinds in (*DEATHS, *TROUBLES), MEMBERSHIP_FAULTS, ("dismiss",), ("change_settings",):
         if rng.random() < 0.4:
             faults += [_fault(rng, kinds, horizon) for _ in range(rng.choice([1, 3]))]
-    if rng.random() < 0.2:  # offices keep arriving
-        faults += [Fault("crash", at, 3, at) for at in range(2, 120, 2)]
     return replace(scenario, faults=tuple(faults))
 
 
