@@ -223,9 +223,8 @@ class Tier:
             able = len(free) >= min(COPIES, len(self.servers)) and generation.name in sound
             able &= len({self.sites.get(x) for x in free}) >= min(2, len({*self.sites.values()}))
             leader = generation.host.rules.leader
-            if leader is None or not _is_draining(leader):
-                self._admitting_at = now
-            elif self.excuses_scoring and leader.evaluator.scoring:
+            is_excused = self.excuses_scoring and leader and leader.evaluator.scoring
+            if leader is None or is_excused or not _is_draining(leader):
                 self._admitting_at = now
             if able and generation.saving_since is not None:
                 self._require_within(LONGEST_SAVE_SECONDS, "a save", generation.saving_since)
