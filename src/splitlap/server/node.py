@@ -8,6 +8,7 @@ import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import closing, suppress
 from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -102,6 +103,8 @@ TROUBLES: dict[m.TroubleKind, str] = {
 }
 
 _log = logging.getLogger(__name__)
+# Among thousands of offices, a few decodings in a row would stop the loop for as long as a death.
+_record_of = lru_cache(maxsize=2)(read_record)
 
 
 @dataclass(frozen=True)
@@ -524,7 +527,7 @@ class Node:
         if commit.final.ending == "complete" and commit.start and may_add:
             if not (files := await self.copies.lend(commit.start)):
                 return
-            record, epochs = read_record(files[RECORD_FILE]), job.train.epochs
+            record, epochs = _record_of(files[RECORD_FILE]), job.train.epochs
             account = record.accounts.get(channel.peer.name)
             is_other = account and not account.leads_to(
                 hello.digest, hello.per_epoch, hello.rereads
@@ -582,7 +585,7 @@ class Node:
         if is_over or not commit.start:
             channel.send(m.TellAccount(None))
         elif files := await self.copies.lend(commit.start):
-            record = read_record(files[RECORD_FILE])
+            record = _record_of(files[RECORD_FILE])
             channel.send(m.TellAccount(record.accounts.get(channel.peer.name)))
 
     async def _send_weights(self, channel: Channel, job: Job, commit: Commit) -> None:
@@ -595,7 +598,7 @@ class Node:
         if refusal:
             channel.send(m.Refused(refusal))
         elif reference and (files := await self.upkeep.copies_of(reference).lend(reference)):
-            record = read_record(files[RECORD_FILE])
+            record = _record_of(files[RECORD_FILE])
             if removal.among(removed, removal.teachers(job, commit, record)):
                 channel.send(m.Refused(removal.WITHDRAWN))
                 return
