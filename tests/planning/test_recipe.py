@@ -306,3 +306,8 @@ def test_a_short_time_limit_gets_no_lag_though_the_servers_were_not_timed():
     slow = "train.batch=4", "train.learning_rate=1e-3", "train.steady_boost=1", "model.lora_rank=16"
     jobs = [resolved(*slow, f"train.max_seconds={n}", offices=24) for n in (120, 3600)]
     assert [job.train.max_lag for job in jobs] == [0, 2]
+
+
+def test_no_lag_is_derived_that_would_bring_the_refresh_back():
+    train = resolved("train.correction=none").train
+    assert train.max_lag is None and not train.refreshes

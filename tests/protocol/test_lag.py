@@ -104,3 +104,10 @@ def test_the_simulator_notices(mutate, evidence, monkeypatch):
             if violation.promise == "fresh" and evidence in str(violation):
                 return
     pytest.fail("no seed noticed")
+
+
+@pytest.mark.parametrize("correction", ["precondition", "none"])
+def test_a_correction_with_no_refresh_keeps_within_max_lag_too(correction):
+    keys = {"correction": correction, "window": 8}
+    assert max(x["lag"] for x in applied(**keys)) > 1
+    assert max(x["lag"] for x in applied(max_lag=1, **keys)) <= 1

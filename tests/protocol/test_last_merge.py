@@ -1,5 +1,7 @@
 """A job that is over makes one last merge, if its checkpoint has gradients that wait."""
 
+from itertools import pairwise
+
 import pytest
 from test_protocol_scenarios import offices, train
 
@@ -24,3 +26,19 @@ def test_it_comes_once_the_wait_for_an_absent_office_has_ended(monkeypatch, mode
     *earlier, last = cuts
     assert result.status.ending == "incomplete" and last.record.work == earlier[-1].record.work
     assert last.is_last and not last.record.same_as and not any(x.is_last for x in earlier)
+
+
+def test_any_checkpoint_that_steps_an_earlier_releases_sum_has_new_weights(monkeypatch):
+    """Even one that saves only the time waited for an office."""
+    cuts = []
+
+    def committed(self, now, real=Leader.committed):
+        cuts.append(self.open)
+        real(self, now, holds_sum=True)
+
+    monkeypatch.setattr(Leader, "committed", committed)
+    job = with_settings(make_job(train()), ["clients.grace_seconds=200"])
+    simulate(Scenario(job, offices(200, 200, 8), 2, (Fault("vanish", 3, target=2),)))
+    idle = [x for before, x in pairwise(cuts) if x.record.work == before.record.work]
+    idle = [each for each in idle if not each.is_last]
+    assert idle and not any(each.record.same_as for each in idle)

@@ -270,7 +270,8 @@ class Train(Section, frozen=True):
     """The most micro-batches in flight for each office. In async mode, at most K + 1."""
     correction: str = "refresh"
     """For stale gradients: `refresh`, `precondition`, `none`, or one that a package adds. The
-    second and third learn far less."""
+    second and third learn far less. With no refresh a gradient's lag is its age, so no `max_lag`
+    is derived, and one below K brings the refresh back."""
     held_out_batches: Annotated[int, Meta(ge=0, le=1024)] | None = None
     """Held-out micro-batches that each office scores. 0 turns scoring off, but for one check of the
     last checkpoint."""
@@ -323,7 +324,8 @@ class Train(Section, frozen=True):
 
     @property
     def refreshes(self) -> bool:
-        return parts.correction(self.correction).refreshes
+        bounds_lag = self.max_lag is not None and self.max_lag < self.bound
+        return bounds_lag or parts.correction(self.correction).refreshes
 
     @property
     def scored_batches(self) -> int:

@@ -288,13 +288,15 @@ def _calm(job: Job) -> float:
     return float(max(1, tokens / CALM_TOKENS) ** CALM_POWER)
 
 
-def _max_lag(job: Job, facts: Facts) -> int:
+def _max_lag(job: Job, facts: Facts) -> int | None:
     """Returns the lag that gains more time than it costs in learning.
 
     A small model fills its waits with forward passes, and only SOAP has been scored with a lag.
     A lone server waits for no other. A lag shortens every step, which costs the less, the
     longer the job and the lower its rate. Answers that it leaves half learnt get rounds.
     """
+    if not job.train.refreshes:  # so only K bounds it
+        return None
     pays = trip_tokens(job) * facts.width > GRAPH_VALUES and job.train.optimizer == "soap"
     versions = _versions(job, facts)
     if job.train.max_seconds and Pace(job, facts).tier_rate() == inf:

@@ -826,7 +826,7 @@ class Leader(Core):
             dict(self.measures.crew.turns.by_office),
             is_salvage=is_salvage,
             is_last=is_last,
-            steps_held_sum=is_last and self.holds_sum,
+            steps_held_sum=self.holds_sum and (is_last or self.is_current),
         )
         self._next_checkpoint, self._all_saved_at = self._next_checkpoint + 1, self.now
         self._work_at_barrier = self._folded_at_barrier = 0
