@@ -25,6 +25,7 @@ class Pass:
     share: float = 1  # of that half, if its contribution was shortened
     anchor: dict | None = None  # its tap's row
     in_round: bool = False  # so it trains only the servers' layers
+    is_waived: bool = False  # and the ledger counts its client half with no merge
 
 
 @dataclass
@@ -33,7 +34,9 @@ class History:
     anchors: list[Pass] = field(default_factory=list)
 
     def in_block(self, side: str) -> list[Pass]:
-        return [x for x in self.trips if (x.joins_server if side == "server" else x.merge)]
+        if side == "server":
+            return [x for x in self.trips if x.joins_server]
+        return [x for x in self.trips if x.merge or x.is_waived]
 
 
 def _latest(timed: list[tuple[float, dict]], now: float) -> dict | None:
@@ -139,14 +142,16 @@ def _fold(record: Record, traffic: Traffic, trips: list[Pass], findings: Finding
             if trip:
                 trip.merge, trip.share = event["merge"], share
                 findings.require(not trip.in_round, "private: a round's half was merged", event)
-    in_rounds = {(x.office, x.text["seq"], x.generation) for x in trips if x.in_round}
+    in_rounds = {(x.office, x.text["seq"], x.generation): x for x in trips if x.in_round}
     for event in record.logged("waive"):
         office, generation = event["client"], event["generation"]
         if event["merge"] <= record.ends[generation]["merges"]:
             for seq in numbers(event["seqs"]):
                 halves[office, seq] += 1
-                is_excused = (office, seq, generation) in in_rounds
-                findings.require(is_excused, "complete: waived, and no trip of a round", event)
+                trip = in_rounds.get((office, seq, generation))
+                findings.require(trip, "complete: waived, and no trip of a round", event)
+                if trip:
+                    trip.is_waived = True
     return halves
 
 
