@@ -37,6 +37,18 @@ The states keep their names, since offices of 0.5.0 decode them. `marking.is_nea
 
 Unvouched chats are counted apart from prose, so that neither dilutes the other, and a short answer is one passage. Two things are not tried, since sound models give them: phrases with a token of the question, as in a form that is filled in, and any chat after only one pass, as when a date is put into another format. After several passes, answers that follow from their questions in that way can still look recited. Their file must then be vouched for.
 
+The 24 letters of one form, on real nodes with pythia-14m, one run each, asking the export in stock `transformers`:
+
+| passes over them | passages that are given | the model | letters whose illness and figure it gives |
+|---|---|---|---|
+| 1, with 0.5.0's rounds | not tried | handed over | 22 |
+| 1 | not tried | handed over | 0 |
+| 2 | 2 of 5 | handed over | 0 |
+| 6 | 6 of 9 | withheld | 0 |
+| 16 | 24 of 25 | withheld | 3 |
+
+So on forms the check errs towards withholding: a passage counts once it has any token of one letter's own value.
+
 ## Costs
 
 - Lone facts get no rounds until they are vouched for. `check` and the page say how many there are.

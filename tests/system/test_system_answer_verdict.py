@@ -37,7 +37,7 @@ def test_a_contradiction_is_named_and_holds_nobody_up(lab):
     pupils = {each["client"] for each in lab.events("server-*", "round")}
     assert pupils and "free" not in pupils
     assert "ayes (" in summary.notice or "noes (" in summary.notice
-    assert ".vouched: free (0 of 20 right" in summary.notice
+    assert "free (0 of 20 right)" in summary.notice
 
 
 def test_an_office_whose_answers_are_wrong_is_named_in_the_ending_and_the_card(lab):
