@@ -423,3 +423,13 @@ Each of these awaits its independent check.
 | test_upkeep: `..._a_generations_number_is_used_again` | Its mock has one more field. |
 | `simulator/member` | A round's client half may also be waived if its server half is with a lender. Rounds and loans had never met in a seed. |
 | `simulator/mixed` (new) | While offices keep arriving, the limit on a drain leaves out the time of its scoring, which is a known issue. |
+
+## With one list of teachers, and recoveries that hear a holder
+
+Each awaits its independent check.
+
+| test | change |
+|---|---|
+| test_recovery: `..._server_that_was_down_stays...` (xfail) | Its tier had two servers and saves with one holder. It is replaced by `test_saved_work_that_only_silent_servers_could_have_is_not_given_up_unasked`, with five and three |
+| test_former_registry: `test_a_move_keeps_a_step_back...` | The old registry is unchanged but for its owner, which the next test checks |
+| simulator/lifecycle/operator | A recovery knows whose present folders it was given. One that hears too few servers is now refused |

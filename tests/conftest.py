@@ -94,3 +94,9 @@ def browser(tmp_path_factory):
         options.add_argument(flag)
     with webdriver.Chrome(options, webdriver.ChromeService(driver)) as window:
         yield window
+
+
+def pytest_runtest_logreport(report):
+    """Names a failure at once, since the summary comes many minutes later."""
+    if report.failed:
+        print(f"\nFailed: {report.nodeid}", flush=True)

@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -55,7 +56,27 @@ def test_a_move_keeps_a_step_back_and_a_stop_that_no_server_has_seen(cluster):  
     before = cluster.shared.scan("")
     after = moved(S0)
     assert after.checkpoints == (first,) and after.orders.is_stopping
-    assert cluster.shared.scan("") == before
+    assert cluster.shared.scan("") | {OWNER_KEY: None} == before | {OWNER_KEY: None}
+
+
+def test_no_server_or_command_uses_the_registry_that_a_move_has_left(cluster):  # noqa: F811
+    commit(cluster, first := write(S0, 1)), look(S0)
+    assert moved(S0).checkpoints == moved(S0).checkpoints == (first,)
+    with pytest.raises(RegistryUnavailable, match="Invite this server again"):
+        look(S1)
+    with pytest.raises(UserError, match="has moved"):
+        control.request_stop(CLUSTER)
+    assert recovered(S0) == (first,) and look(S1).commit.checkpoints == (first,)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing has marked it")
+def test_nor_one_that_was_down_during_the_move(cluster, monkeypatch):  # noqa: F811
+    commit(cluster, write(S0, 1)), look(S0)
+    with monkeypatch.context() as down:
+        down.setattr(Cluster, "former_registry", Mock(side_effect=RegistryUnavailable("down")))
+        moved(S0)
+    with pytest.raises(RegistryUnavailable):
+        look(S1)
 
 
 @pytest.mark.parametrize("known_to", ["the registry", "a waiting server"])

@@ -229,6 +229,15 @@ def test_a_backup_removes_no_checkpoint_that_it_did_not_write(cluster, monkeypat
     assert {*left} == {theirs.reference, ours.reference}
 
 
+def test_backups_that_fail_keep_only_the_copies_that_are_still_wanted(cluster, monkeypatch):
+    monkeypatch.setattr(recovery, "backup_strays", lambda *_: Path("/dev/full").write_text("x"))
+    for number in 1, 2:
+        commit(cluster, newest := write(S0, number))
+        with pytest.raises(UserError, match="No space"):
+            back_up(monkeypatch, S0)
+    assert CheckpointStore(BACKUP / ".incoming/checkpoints").references() == [newest.reference]
+
+
 def test_a_folder_of_the_first_release_is_enough(cluster):
     shutil.copytree(Path(__file__).parents[1] / "storage/format-1", S0 / "checkpoints")
     lose(cluster)

@@ -2,18 +2,21 @@
 
 import shutil
 from contextlib import closing
+from pathlib import Path
 from sqlite3 import connect
 
 import pytest
 from msgspec import UNSET
+from msgspec.structs import replace
 from test_deployment import launcher, site, whole_status_once  # noqa: F401
 from test_pilot import logged, stay
 
 from splitlap.cli.main import main
+from splitlap.job import load_job
 from splitlap.learning.card import read_provenance
 from splitlap.learning.model_files import adapter_digest
 from splitlap.operator.cluster import Cluster
-from splitlap.operator.control import current_job
+from splitlap.operator.control import current_job, submit
 from splitlap.protocol.rollout import Rollout
 from splitlap.server import model_check
 from splitlap.storage.rollout import write_rollout
@@ -235,13 +238,14 @@ def test_the_end_of_an_upgrade_finds_the_teachers_of_a_base_that_no_job_names(si
         as_that_release.setattr(model_check, "with_lineage", lambda job, _: job)
         train(site, '--set model.name=merged --set clients.only=["a"]', "heir")
     assert current_job(site.cluster).model.start_offices is UNSET
+    train(site, "", "later")
     assert "upgrade" in refused(capsys, "remove cluster leaver")
     whole_status_once(site, lambda status: "--finish" in status.notice)
     site.run("upgrade cluster --finish")
 
     site.run("remove cluster leaver --no-retrain")
     assert "Job 2: started from a model that it taught" in capsys.readouterr().out
-    assert "'leaver'" in refused(capsys, "export cluster --out x")
+    assert "'leaver'" in refused(capsys, "export cluster --out x --job 2")
     assert "'leaver'" in refused(capsys, "submit cluster job.toml --set model.name=merged")
 
 
@@ -250,3 +254,13 @@ def test_an_export_that_cannot_be_noted_is_not_handed_out(site, capsys):
     (site.cluster / "exports.jsonl").symlink_to("/dev/full")
     assert "exports.jsonl" in refused(capsys, "export cluster --out unlisted --checkpoint last")
     assert not [*site.folder.glob("unlisted/**/*.safetensors")]
+
+
+def test_a_job_whose_start_does_not_fit_ends_as_failed_and_the_servers_stay_up(site):
+    first_job(site, "--set model.lora_rank=32")
+    site.run("export cluster --out wide --checkpoint last")
+    job, base = model_check.check_new_job(load_job(Path("job.toml"), ["model.start_from=wide"]))
+    submit(site.cluster, replace(job, model=replace(job.model, lora_rank=4)), base)
+    failed = site.status_once(lambda status: status.ending or not site.nodes["s0"].running)
+    assert failed.ending == "failed" and "does not fit" in failed.notice
+    train(site, "", "next --checkpoint last")

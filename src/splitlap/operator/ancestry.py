@@ -19,7 +19,7 @@ from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.commands import Trace
 from splitlap.protocol.removal import inherited, own_teachers
 from splitlap.storage.commit import Commit
-from splitlap.storage.jobs import JobRegistry, KeptJob, all_jobs
+from splitlap.storage.jobs import KeptJob, all_jobs
 
 
 def ledger_if_needed(folder: Path, commit: Commit) -> Record | None:
@@ -64,8 +64,9 @@ def trace_bases(cluster: Cluster) -> None:
         if model not in traced:
             traced[model] = _traced(cluster.folder, jobs, kept)
         if not traced[model] <= inherited(kept.job, kept.commit):
-            registry, order = JobRegistry(cluster.shared, kept.commit.job), sorted(traced[model])
-            commit = give(cluster.folder, registry, cluster.roster, Trace(tuple(order)))
+            cluster.select(job_number(kept.commit.job))
+            order = Trace(tuple(sorted(traced[model])))
+            commit = give(cluster.folder, cluster.registry, cluster.roster, order)
             jobs[at] = replace(kept, commit=commit)
 
 

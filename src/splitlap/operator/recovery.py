@@ -56,7 +56,7 @@ FORGOTTEN = (
 )
 UNREAD = (
     "The old registry is left out, because %s. Repeat any command that you gave while all servers "
-    "were down."
+    "were down, and never start it again."
 )
 LOST = "No server has a good copy of checkpoint %d of job %d, so the backup lacks it."
 
@@ -73,6 +73,7 @@ def back_up(folder: Path, out: Path) -> Commit:
         make_folder(out)
         held.enter_context(locked(out))  # or each of two would prune what the other has written
         earlier = _earlier_backup(out, cluster)
+        _drop_outdated(out, cluster.commits())
         _outwait_restart(cluster, folder, out)
         for _ in range(BACKUP_TRIES):  # a checkpoint may be pruned before it is asked for
             commit = read_commit(cluster.shared)[0]
@@ -116,6 +117,14 @@ def back_up(folder: Path, out: Path) -> Commit:
             for reference in _missing(out, each, backups.wanted):
                 _log.warning(LOST, reference.number, job_number(each.job))
     return commit
+
+
+def _drop_outdated(out: Path, commits: Sequence[Commit]) -> None:
+    """A backup that failed keeps what it had fetched, but only for as long as that is wanted."""
+    for commit in commits:
+        store = _store(out / INCOMING, commit)
+        for each in {*store.references()}.difference(backups.wanted(commit)):
+            shutil.rmtree(store.path(each), ignore_errors=True)
 
 
 def _outwait_restart(cluster: Cluster, folder: Path, out: Path) -> None:
@@ -177,7 +186,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             raise UserError(f"{folder} belongs to another cluster. Leave it out.")
     with reaching_registry():
         _require_no_strangers(cluster, folders)
-        cluster.require_own_registry()
+        cluster.require_own_registry(may_return=True)
         for copy in folders.copies.values():
             cluster.roster.remember(copy.members.values())
         former = _former_evidence(cluster, folders, number) if cluster.is_moving else None
@@ -199,7 +208,9 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
                 f"{copy_paths(lack.commits)} to the same place in a server's folder, and run this "
                 "again."
             ) from None
-        cluster.require_own_registry(claim=True)  # the first write
+        if former:  # first, since the new one may be the same, by another way in
+            _leave_former(cluster)
+        cluster.require_own_registry(claim=True, may_return=True)
         cluster.refresh()
         restore_rollout(shared, evidence, folders.copies.values())
         restore_declines(shared, plan.current.commit.job, evidence)
@@ -221,13 +232,22 @@ def _former_evidence(cluster: Cluster, folders: Folders, number: int | None) -> 
     """Reads the registry that a move leaves, and takes in its roster. It writes nothing there."""
     try:
         former = cluster.former_registry()
-        if (owner := former.get(keys.OWNER_KEY)) and owner.value != cluster.id.encode():
+        owner = former.get(keys.OWNER_KEY)
+        if owner and owner.value not in (cluster.id.encode(), keys.left_by(cluster.id)):
             raise RegistryUnavailable("it serves another cluster")
         cluster.roster.remember(Roster(former).read().members.values())
         return read_evidence(former, folders, number)[0]
     except RegistryUnavailable as error:
         _log.warning(UNREAD, error)
         return None
+
+
+def _leave_former(cluster: Cluster) -> None:
+    """Or a server that starts with its old invite would train on there, with a job of its own."""
+    try:
+        cluster.former_registry().put(keys.OWNER_KEY, keys.left_by(cluster.id))
+    except RegistryUnavailable as error:
+        _log.warning("The old registry takes no writes (%s). Stop it for good.", error)
 
 
 def _name_forgotten_offices(cluster: Cluster, files: Mapping[str, bytes]) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import secrets
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from pathlib import Path
 from typing import NoReturn, cast
 
@@ -90,10 +90,14 @@ async def newest_files(
     return None
 
 
-async def require_workable(job: Job, watch: Watch, engine: Engine) -> None:
+async def require_workable(
+    job: Job, watch: Watch, engine: Engine, first_weights: Callable[[], Awaitable[object]]
+) -> None:
     """Settings that no server can honour end the job, and leave the servers up for better ones."""
     try:
         await asyncio.to_thread(require_room, job, engine.shape.width, engine.shape.client.size)
+        if not watch.own_commit.start:
+            await first_weights()
     except UserError as error:
         await _fail(job, watch, f"It cannot go on, since {error}")
 

@@ -527,7 +527,7 @@ class Tier:
         self._engine.require_model(commit)
         if commit.final is not None:
             raise GenerationOver("the job has ended")
-        await require_workable(job, self.watch, self._engine)
+        await require_workable(job, self.watch, self._engine, lambda: self._load(job, None, fetch))
         self._prepared = job, await self._load(job, commit.start, fetch)
         base = self._prepared[1]
         await require_rank(self.watch, job, base.job)

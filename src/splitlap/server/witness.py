@@ -190,6 +190,8 @@ class Witness:
         )
         # Only now: the first read may bring the commit too, which a later `seen` could overtake.
         if (owner := registry.get(keys.OWNER_KEY)) and owner.value.decode() != self._cluster:
+            if owner.value == keys.left_by(self._cluster):
+                raise RegistryUnavailable("the cluster has left it. Invite this server again")
             raise RegistryUnavailable("it now belongs to another cluster")
         try:
             return read_followed(self._reader, seen, jobs)

@@ -95,6 +95,11 @@ class JobRegistry:
         return self._prefix + key
 
 
+def left_by(cluster: str) -> bytes:
+    """Names the owner of a registry that the cluster has moved away from. No server follows it."""
+    return f"left by {cluster}".encode()
+
+
 def has_cluster(registry: Registry) -> bool:
     """Tells whether it answers and is not empty, as a wiped machine at etcd's address would be."""
     try:
