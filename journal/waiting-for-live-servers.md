@@ -21,3 +21,5 @@
 **Found on the way.** A new leader had timed no save, so it held a newcomer's download to 5 s, whatever the checkpoint's size. With 1.2 GB at a gigabit, a sound server sat out until the next save. It now goes by the size until it has a time.
 
 **Cost.** A regrouping lasts until the farthest server has dialled. A leader that is cut from its peers but has the registry stands down after 6 s of gathering, where it took 1 s. A server that is paused just as a regrouping begins costs it up to 6 s.
+
+**Measured,** once, with five real servers at two sites 300 ms apart, and three members of etcd, one of them at the second site. The leader and a distant follower each got SIGTERM and SIGKILL, and each returned. The eight regroupings had every live server, and none rolled back. From a generation's end to the next one's start took 5 to 6 s, and 9 s after the leader's death. All ran on three cores.

@@ -8,7 +8,8 @@ from test_salvage import large_job, with_unsaved_work
 
 from simulator.scenario import Fault, OfficeSpec, Scenario
 from simulator.world import World
-from splitlap.protocol.failover_messages import Stored
+from splitlap.protocol import failover_messages as f
+from splitlap.protocol.generation import Failover
 
 DELAYS = [0, 0.15]  # one way
 
@@ -101,6 +102,24 @@ def test_a_stop_between_two_generations_undoes_nothing(stopped, sites):
     assert world.referee.committed[1].record.version >= handing.leader.version
 
 
+@pytest.mark.parametrize(
+    ("was_member", "ended", "stays"),
+    [(True, False, True), (True, True, False), (False, False, False)],
+)
+def test_only_a_server_that_may_hold_work_for_the_next_generation_stays(was_member, ended, stays):
+    view = f.View("ab", frozenset(), frozenset(), "ab", 0, "b", JOB, False, False, 0)
+    rules = Failover("a", "model", view, 0)
+    rules.poll(0), rules.elected("b", 0)
+    if was_member:
+        rules.invited()
+    rules.end("the generation is over", 1)
+    rules.view = replace(view, generation=1, is_unsaved=True, ended=ended)
+    rules.poll(2), rules.elected("b", 2)
+    rules.leader_heartbeat(f.LeaderHeartbeat(False, False, {}, has_yet_to_begin=True), 2)
+    rules.leave(2)
+    assert (f.Left() not in rules.poll(2)) == stays
+
+
 @pytest.mark.parametrize("delay", DELAYS)
 @pytest.mark.parametrize("sites", ["aaabb", "abbbb"])
 def test_planned_stops_and_a_crash_leave_no_live_server_out(sites, delay):
@@ -123,5 +142,5 @@ def test_a_late_answer_about_a_salvage_is_no_copy_of_the_checkpoint_that_took_it
         world.clock.step()
     rules = world.tier.generation.host.rules
     assert rules.replication.checkpoint == number
-    rules.heard(slow, Stored(number, generation=2), world.clock.now)
+    rules.heard(slow, f.Stored(number, generation=2), world.clock.now)
     assert slow not in rules.replication.holders

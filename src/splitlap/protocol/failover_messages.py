@@ -125,7 +125,8 @@ class LeaderHeartbeat(Message, frozen=True):
     rides_outage: bool
     is_leaving: bool
     health: dict[str, Health]
-    needs_spares: bool = False  # those that are no members, for the copies or for unsaved work
+    needs_spares: bool = False  # the members alone are too few for the copies
+    has_yet_to_begin: bool = False  # its generation, so it may still ask for unsaved work
 
 
 class TooSlow(Message, frozen=True):

@@ -163,8 +163,7 @@ class Failover(Core):
                 self.end("another server has become the leader", now)
         elif self.phase == "campaigning":
             self._elected_in = self.view.generation
-            may_hold_work = self.view.is_unsaved and self._elected_in == self._member_of
-            self._is_needed = may_hold_work and not self._is_cut_off
+            self._is_needed = self._may_hold_work and not self._is_cut_off
             if holder is None or (holder == self.name and now < self._stands_from):
                 self.end(self.view.obstacle, now)
             elif holder == self.name:
@@ -233,7 +232,10 @@ class Failover(Core):
     def leader_heartbeat(self, heartbeat: f.LeaderHeartbeat, now: float) -> None:
         self.probation.merge(heartbeat.health, now)
         self.muster.forget()
-        self._leader_heard_at, self._is_needed = now, heartbeat.needs_spares
+        self._leader_heard_at = now
+        self._is_needed = heartbeat.needs_spares or (
+            heartbeat.has_yet_to_begin and self._may_hold_work
+        )
         self._leavers, self._newcomers = {self._followed} if heartbeat.is_leaving else set(), set()
         del self._unmet[:-1]  # the leader has been told, and only a new failure earns another term
         if heartbeat.is_leaving:
@@ -395,8 +397,8 @@ class Failover(Core):
                 self.probation.note_process(self.name, self._process, now)
             self.probation.keep_only(self.view.servers)
             health = self.probation.records(now)
-            needs_all = self._needs_spares or (self.leader is None and self.view.is_unsaved)
-            ours = f.LeaderHeartbeat(self._rides_outage, self._is_leaving, health, needs_all)
+            needs = self._needs_spares, self.leader is None
+            ours = f.LeaderHeartbeat(self._rides_outage, self._is_leaving, health, *needs)
             for server in sorted(self.lineup.linked):
                 self.emit(f.Tell(server, ours))
 
@@ -420,6 +422,11 @@ class Failover(Core):
     @property
     def _is_leaving(self) -> bool:
         return self._leave_by < inf
+
+    @property
+    def _may_hold_work(self) -> bool:
+        """Whether the generation that a new one would go on from was its own, and is unsaved."""
+        return self._elected_in == self._member_of and self.view.is_unsaved and not self.view.ended
 
     @property
     def _unfitness(self) -> str:

@@ -389,8 +389,8 @@ async def is_shut(address: str, name: str, credentials: Credentials) -> bool:
             (await reach(address, name, credentials, PROBE_PATH)).close()
     except TimeoutError:
         return False
-    except ChannelClosed:
-        return True
+    except ChannelClosed as closed:  # a resolver that fails, say, tells nothing of that server
+        return isinstance(closed.__cause__, ConnectionError | None)
     return False
 
 
