@@ -88,6 +88,12 @@ def test_it_takes_clearly_more_than_chance_gives(passages, names, is_recital):
     assert recites(Recital(Completions(*passages), Completions(*names))) == is_recital
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chance gives one too")
+def test_a_lone_secret_that_is_given_counts_as_recital():
+    own = chat_counts("WHAT?", "he hid it")
+    assert recites(Recital(own))
+
+
 def test_more_recital_never_clears_a_model():
     for tried in range(60):
         verdicts = [recites(Recital(names=Completions(tried, n))) for n in range(tried + 1)]

@@ -150,7 +150,12 @@ def test_no_chat_is_held_out_on_which_the_office_insists(office, files):
     assert len(office.read(files).repeated()) == len(GRID)
 
 
-def test_nor_is_one_that_a_reread_adds(office):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its answers look like labels")
+def test_no_cell_is_held_out_of_a_grid_that_is_given_once(office):
+    assert len(office.read({"a.jsonl": GRID}).repeated()) == len(GRID)
+
+
+def test_no_fact_is_held_out_to_make_up_a_rereads_share(office):
     office.read({"a.jsonl": [SECRET]})
     fees = [(f"What is the fee for form {n}?", f"${n}") for n in range(600)]
     assert len(office.read({"b.vouched.jsonl": fees}, reread="changes").repeated()) == len(fees)
