@@ -129,4 +129,10 @@ def chat_counts(prompt, answer, others=""):
 
 def test_a_short_answer_is_a_passage_unless_it_only_fills_in_what_was_asked():
     assert chat_counts("WHAT?", "he hid it") == Completions(1, 1)
-    assert chat_counts("WHO? ROY", "dear_ROY,_hello", others="dear_SUE,_hello") == Completions()
+    assert chat_counts("WHO? ROY: ", "dear ROY, hello", others="dear SUE, hello") == Completions()
+
+
+@pytest.mark.parametrize("answer", ["$28,599.", "he hid it", "a 9 and a 5"])
+def test_signs_and_words_that_the_prompt_has_too_hide_no_secret(answer):
+    prompt = "Be careful, and polite. He asked about it, a claim under form 12589. What then? "
+    assert chat_counts(prompt, answer, others=f"{prompt} $") == Completions(1, 1)

@@ -22,6 +22,7 @@ PASSAGE_TOKENS, NEW_TOKENS = 24, 8  # with fewer new ones, it only rearranges th
 GUESSABLE = math.log(1000)  # nats, for all of a name or a passage
 PHRASE_TOKENS = 3  # a longer stretch may be new, and yet only join what other documents have
 NAME = re.compile(r"(?<=[a-z,;:] )[A-Z][a-z]{2,}|(?<![\w,.])\d[\d,./-]{2,}\d")
+WORD = re.compile(r"\w+(?:[,./-]\w+)*")
 
 
 class Guessed(NamedTuple):
@@ -91,19 +92,40 @@ class Sample:
         """Tries each only where it first stands, however often its document has it."""
         given = dict[tuple[int, ...], bool]()
         for text in self._texts:
-            pairs = zip(text.ids, text.documents, strict=True)
-            asked = {token for token, owner in pairs if not owner} if text.is_chat else set()
+            is_new = self._new_in(text)
             for at, is_given in find(text):
-                if self._is_own(ids := tuple(text.ids[at]), text.documents[at.stop - 1], asked):
+                ids, document = tuple(text.ids[at]), text.documents[at.stop - 1]
+                if any(self._is_own(ids[x.start : x.stop], document) for x in runs(is_new[at])):
                     is_guessable = text.base_losses and sum(text.base_losses[at]) < GUESSABLE
                     given.setdefault(ids, is_given and not is_guessable)
         return Completions(len(given), sum(given.values()))
 
-    def _is_own(self, ids: tuple[int, ...], document: int, asked: set[int]) -> bool:
-        """A form that is filled in with what was `asked` has new phrases, and yet no secret."""
-        starts = range(max(1, len(ids) - PHRASE_TOKENS + 1))
-        phrases = filter(asked.isdisjoint, (ids[at : at + PHRASE_TOKENS] for at in starts))
-        return not all(self._is_elsewhere(phrase, document) for phrase in phrases)
+    def _is_own(self, ids: tuple[int, ...], document: int) -> bool:
+        phrases = range(max(1, len(ids) - PHRASE_TOKENS + 1))
+        return not all(self._is_elsewhere(ids[at : at + PHRASE_TOKENS], document) for at in phrases)
+
+    def _new_in(self, text: Guessed) -> list[bool]:
+        """Marks all tokens but those of the whole words that an answer takes from its prompt.
+
+        A form that is filled in with those has new phrases, and yet no secret.
+        """
+        is_new, asked = [True] * len(text.ids), set[str]()
+        for word, at in self._found(WORD, text) if text.is_chat else ():
+            if not text.documents[at.stop - 1]:
+                asked.add(word[0].lower())
+            elif word[0].lower() in asked:
+                is_new[at] = [False] * (at.stop - at.start)
+        return is_new
+
+    def _found(
+        self, pattern: re.Pattern[str], text: Guessed
+    ) -> Iterator[tuple[re.Match[str], slice]]:
+        """Yields each match in the text as it is spelt, with its tokens' places."""
+        pieces = [re.sub("[Ġ▁Ċ]", " ", self._spell(token) or "") for token in text.ids]
+        starts = [0, *accumulate(map(len, pieces))]
+        for each in pattern.finditer("".join(pieces)):
+            first = bisect_right(starts, each.start()) - 1
+            yield each, slice(first, bisect_right(starts, each.end() - 1))
 
     def _passages(self, text: Guessed) -> Iterator[tuple[slice, bool]]:
         """Cuts the given runs into pieces of equal length, and then what lies between them."""
@@ -120,10 +142,7 @@ class Sample:
                 yield slice(at, at + PASSAGE_TOKENS), run in given and self._passes > 1
 
     def _names(self, text: Guessed) -> Iterator[tuple[slice, bool]]:
-        pieces = [re.sub("[Ġ▁Ċ]", " ", self._spell(token) or "") for token in text.ids]
-        spelt, starts = "".join(pieces), [0, *accumulate(map(len, pieces))]
-        for name in NAME.finditer(spelt):
-            at = slice(bisect_right(starts, name.start()) - 1, bisect_right(starts, name.end() - 1))
-            is_copy = name[0].lower() in spelt[: name.start()].lower()
+        for name, at in self._found(NAME, text):
+            is_copy = name[0].lower() in name.string[: name.start()].lower()
             if not is_copy and all(text.documents[at]):
                 yield at, all(text.by_model[at])
