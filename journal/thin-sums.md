@@ -40,9 +40,10 @@ Deep cuts, where the offices' layers matter more, and A's sum were not measured.
 |---|---|---|
 | No noise | 14.4 | 32.6 |
 | Shaped, three seeds | 1.1, 1.0, 2.3 | **6.1, 2.6, 6.2** |
+| **White,** three seeds | 1.9, 0.9, 1.0 | 0.6, 4.1, 2.3 |
 | White, in a job's first merge | 0.4 | -0.4 |
 
-We had expected shaped noise to hide best, since it looks like text. But it is as faint as past text in the faint directions, and one passage's own words lie there.
+We had expected shaped noise to hide best, since it looks like text. Our guess is that it is as faint as past text in the faint directions, where one passage's own words lie.
 
 ## What else changes
 

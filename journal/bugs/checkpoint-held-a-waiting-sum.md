@@ -15,6 +15,6 @@
 **Fix.** A checkpoint's merge steps whatever waits, [filled with noise](../thin-sums.md), and so do the survivors before they commit a salvage. The locks are gone, and so is the exception in *complete*. A server logs whether a sum still waits at a checkpoint, and `audit` fails on that.
 Any checkpoint that steps a sum which an earlier release saved has new weights, so it is not marked as the same as the last.
 
-**Tests.** `tests/server/test_thin_sums.py`, `test_merge_leak.py` for what the noise hides, and `tests/system/test_system_survivors.py`, which now wants every client half in the weights.
+**Tests.** `tests/server/test_thin_sums.py`, `test_merge_leak.py` for what the noise hides, and `tests/system/test_system_survivors.py`, which now wants every client half in the weights. `benchmarks.record` and `audit` both failed when the bug was put back.
 
 **Cost.** 0.2 points of the gain with a checkpoint every 12 versions, and 1.0 if every merge is thin.

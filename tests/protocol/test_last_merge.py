@@ -9,6 +9,7 @@ from simulator.scenario import Fault, Scenario, make_job
 from simulator.world import simulate
 from splitlap.job import with_settings
 from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.shard.core import Shard
 
 
 @pytest.mark.parametrize("mode", ["sync", "async"])
@@ -42,3 +43,22 @@ def test_any_checkpoint_that_steps_an_earlier_releases_sum_has_new_weights(monke
     idle = [x for before, x in pairwise(cuts) if x.record.work == before.record.work]
     idle = [each for each in idle if not each.is_last]
     assert idle and not any(each.record.same_as for each in idle)
+
+
+OLDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="older servers would wait")
+
+
+@pytest.mark.parametrize("is_current", [True, pytest.param(False, marks=OLDER)])
+def test_just_the_merges_that_are_saved_step_whatever_waits(monkeypatch, is_current):
+    closes = []
+
+    def close_version(self, close, real=Shard._close_version):
+        closes.append(close)
+        real(self, close)
+
+    monkeypatch.setattr(
+        Leader, "is_current", property(lambda _: is_current, lambda *_: None), False
+    )
+    monkeypatch.setattr(Shard, "_close_version", close_version)
+    simulate(Scenario(make_job(train()), offices(40, 40), 2))
+    assert {(x.barrier is not None, x.steps_all) for x in closes} == {(True, True), (False, False)}
