@@ -35,7 +35,7 @@ The states keep their names, since offices of 0.5.0 decode them. `marking.is_nea
 
 ## Recital in chats
 
-Unvouched chats are counted apart from prose, so that neither dilutes the other, and a short answer is one passage. Two things are not tried, since sound models give them: the whole words that an answer takes from its prompt, as in a form that is filled in, and any chat after only one pass, as when a date is put into another format. After several passes, answers that follow from their questions in that way can still look recited. Their file must then be vouched for.
+Unvouched chats are counted apart from prose, so that neither dilutes the other, and a short answer is one passage. Two things are not tried, since sound models give them: the whole words that an answer takes from its prompt, as in a form that is filled in, and any chat that had only one pass and no round, as when a date is put into another format. After several passes, answers that follow from their questions in that way can still look recited. Their file must then be vouched for.
 
 The 24 letters of one form, on real nodes with pythia-14m, one run each, asking the export in stock `transformers`:
 

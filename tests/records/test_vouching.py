@@ -4,17 +4,21 @@ import json
 from collections import Counter
 from dataclasses import replace
 from random import Random
+from types import SimpleNamespace
 
 import msgspec
 import pytest
+import torch
 from checks import check, standing_by, texts_of
 from snapshots import open_snapshot
 
 from splitlap.client.lessons import Lessons
+from splitlap.client.recital_check import RecitalCheck
 from splitlap.job import Job, Model, Train
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.rounds import round_numbers
 from splitlap.records import snapshot_file
 from splitlap.records.chat_table import NOBODY, chats_of
 from splitlap.records.fixed_text import open_fixed_text
@@ -113,6 +117,32 @@ def test_a_reread_takes_up_a_vouching_and_takes_it_back_even_in_a_round(office):
     (office.data / "fees.vouched.jsonl").rename(office.data / "fees.jsonl")
     chats = office.read({}, reread="changes").chats
     assert all((lessons.batch(chats, index).owners == NOBODY).all() for index in range(64))
+
+
+def tried_for_recital(office, lessons):
+    """Finds the answers that are tried after one pass, of a model that gives none."""
+    head = SimpleNamespace(ranks_first=lambda hidden, _: hidden[:, 0] > 0)
+    said = ""
+    for marker, text in RecitalCheck(head, office.text, chr, 1, lessons).batches():
+        (_, labels), opens, owners, _ = text
+        marker.add(torch.zeros(*labels.shape, 1), *map(torch.tensor, (labels, opens, owners)))
+        said += Tokeniser(office.model).decode(labels[labels >= 0].tolist())
+    return {answer for _, answer in (FEE, SECRET) if answer in said}
+
+
+def test_what_a_round_repeated_is_tried_for_recital_once_it_is_not_vouched_for(office):
+    office.read({"fees.jsonl": [FEE], "log.vouched.jsonl": [SECRET]})
+    (lessons := Lessons("digest", office.node)).begin(office.chats, 1, has_sent_some=False)
+    assert not tried_for_recital(office, lessons)
+    (office.data / "log.vouched.jsonl").rename(office.data / "log.jsonl")
+    office.read({}, reread="changes")
+    assert tried_for_recital(office, Lessons("digest", office.node)) == {SECRET[1]}
+
+
+def test_every_chat_is_tried_for_recital_after_a_round_that_is_not_on_record(office):
+    (lessons := Lessons()).passes.note_ledger(round_numbers(1, 8))
+    office.read({"a.jsonl": [FEE, SECRET]})
+    assert tried_for_recital(office, lessons) == {FEE[1], SECRET[1]}
 
 
 def test_a_lesson_keeps_its_chats_when_a_withdrawal_moves_them(office):

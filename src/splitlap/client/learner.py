@@ -195,7 +195,7 @@ class Learner:
                 self._scoring.rates = self.takes_feedback and work.with_answers
                 self._scoring.is_thorough = not self._untaught.edges
                 if work.passes and self.texts.checks_recital:
-                    check = RecitalCheck(head, self.snapshot, self.spell, work.passes)
+                    check = RecitalCheck(head, self.snapshot, self.spell, work.passes, self.lessons)
                     self._scoring.recital = check
                 return self._score_next()
             case m.HeldOutOutput():

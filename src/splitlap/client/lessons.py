@@ -60,6 +60,8 @@ class Record(Struct):
     planned: Lesson | None = None  # at the last check
     round: int = 0  # the last that it began
     lesson: Lesson = field(default_factory=Lesson)  # of that round. A number keeps its meaning
+    repeated: set[int] = set()  # the keys of all that its lessons have had
+    rounds: set[int] = set()  # of those lessons
 
 
 class Lessons:
@@ -113,9 +115,18 @@ class Lessons:
             record.lesson = record.planned
         else:
             record.lesson = Lesson(self._choose(chats, np.zeros(len(chats)), 1, most))
+        if not has_sent_some:
+            record.rounds.add(round_)
+            record.repeated.update(*record.lesson.batches)
         self.passes.note_lesson(round_, record.lesson.passes)
         record.round, record.planned = round_, None
         self._keep()
+
+    def may_have_had(self, chats: ChatTable) -> NDArray[np.bool_]:
+        """Marks the examples that a round has repeated, or all if one is not on its record."""
+        if self.passes.rounds - self._record.rounds:
+            return np.ones(len(chats), bool)
+        return np.isin(chats.keys, np.array([*self._record.repeated], np.int64))
 
     def batch(self, chats: ChatTable, index: int) -> Scored:
         """One that the lesson lacks is empty."""

@@ -45,6 +45,10 @@ class Passes:
         return sum(self._by_round.values())
 
     @property
+    def rounds(self) -> set[int]:
+        return set(self._by_round)
+
+    @property
     def next_round(self) -> int:
         return max(self._by_round, default=0) + 1
 

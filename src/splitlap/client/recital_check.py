@@ -15,6 +15,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from splitlap.client.lessons import Lessons
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.head import Head
 from splitlap.learning.marking import Marker
@@ -39,13 +40,21 @@ class RecitalCheck:
     counts: Recital | None = None
 
     def __init__(
-        self, head: Head, snapshot: Snapshot, spell: Callable[[int], str | None], passes: int
+        self,
+        head: Head,
+        snapshot: Snapshot,
+        spell: Callable[[int], str | None],
+        passes: int,
+        lessons: Lessons,
     ) -> None:
         """The model has had so many `passes` over this office's text, at least."""
         self._head, self._snapshot, self._spell, self._passes = head, snapshot, spell, passes
-        self._chat_passes = passes * snapshot.recipe.chat_epochs
-        has_chats = self._chat_passes > 1 and chats_of(snapshot).is_unvouched.any()
-        self.chat_batches = 2 * RECITED_BATCHES if has_chats else 0  # that it may send
+        self._chat_passes, chats = passes * snapshot.recipe.chat_epochs, chats_of(snapshot)
+        self._examples = chats.unvouched()
+        if self._chat_passes == 1:  # but a vouching may be taken back, and 0.5.0 asked for none
+            was_repeated = lessons.may_have_had(chats)
+            self._examples, self._chat_passes = [x for x in self._examples if was_repeated[x]], 2
+        self.chat_batches = 2 * RECITED_BATCHES if self._examples else 0  # that it may send
 
     def batches(self) -> Iterator[tuple[Marker, Scored]]:
         """Each marker has its outputs before the next is drawn."""
@@ -57,7 +66,7 @@ class RecitalCheck:
 
     def _chats(self) -> Iterator[Scored]:
         chats = chats_of(self._snapshot)
-        for examples in chats.in_batches(chats.unvouched()[: RECITED_BATCHES * chats.places]):
+        for examples in chats.in_batches(self._examples[: RECITED_BATCHES * chats.places]):
             text = chats.packed(examples)
             is_answer = (text.batch[1] != NO_LOSS) & (text.owners != NOBODY)
             yield text._replace(owners=np.where(is_answer, chats.documents[text.owners], 0))
