@@ -49,6 +49,6 @@ We had expected shaped noise to hide best, since it looks like text. Our guess i
 
 - A checkpoint's place now changes the weights a little, so two runs in lockstep agree only if they save at the same versions.
 - After a salvage whose sum was waiting, offices fetch the shared block whole.
-- Plain SGD gets no noise, since its weights must be the gradients' sum. Each of its checkpoints now steps whatever waits, as its last one did. Offices decline it by default.
+- Plain SGD gets no noise, since its weights must be the gradients' sum. Its checkpoints at first stepped whatever waited, which [showed it to every office](bugs/sgd-sent-thin-sums.md). So its sums still wait in them.
 - Each pass over the same text has noise of its own, so many passes can be averaged. The same was true of covers of other text. It was not measured.
 - Until an upgrade is finished, servers of 0.5.0 may take part, so sums are saved as before. The next checkpoint after that steps them.

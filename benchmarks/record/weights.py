@@ -7,7 +7,7 @@
 3. No other lag may explain the servers' sum far better. Where the weights move slowly, a wrong lag
    changes a sum by less than the tolerance, though by far more than rounding.
 4. Each held-out loss that an office reported must be that of the rebuilt weights.
-5. No trip's gradient may be left to wait at a checkpoint, so the export has them all.
+5. No trip's gradient may be left to wait in the export, or but for SGD at any checkpoint.
 """
 
 import re
@@ -106,9 +106,12 @@ class Replay:
         exported = load_file(record.path / "export" / "adapter_model.safetensors")
         exported = {name.removeprefix("base_model.model."): x for name, x in exported.items()}
         self._require_same(exported, "weights: the export is not the sum of the steps")
+        self._require_none_waiting("the export")
 
     def _step_salvaged_sum(self, generation: int) -> bool:
         """Survivors step what waits before they save it. Tells whether that lives on."""
+        if self._is_plain:
+            return False
         start, end = self._record.starts[generation], self._record.ends[generation]
         later = [x for each, x in self._record.starts.items() if each > generation]
         is_committed = not later or later[0]["checkpoint"] > start["checkpoint"]
@@ -170,7 +173,7 @@ class Replay:
                 self._findings.require(False, "complete: a version with no step", close)
             if close["merge"]:
                 self._merge(generation)
-                if close["is_saved"]:
+                if close["is_saved"] and not self._is_plain:
                     self._require_none_waiting(close)
                 self._require_scores((generation, self._merges))
             server = (

@@ -7,8 +7,8 @@ And with no fault, 46% of a gradient's change landed over ten versions after it,
 
 **Cause.** Part of a lagging step [was deferred](../deferred-steps.md). It waited in SOAP's `mean`, which with no lag is a mean of past gradients, and its unit was ten steps for each of `max_lag`. That state was sharded, so a dead server's was gone.
 
-**Fix.** Nothing is deferred: a lagging step [is shorter](../shortened-steps.md). A lagging block's `mean` stays zero, so that no release can take it for a debt, and once an upgrade is finished the state is labelled `defers_nothing`.
-What a checkpoint of 0.5.0 still owes moves into the momentum as it is loaded, by that checkpoint's own lag, and lands in the next few steps. If 0.4.0 began the job, its `mean` may be a plain mean, so it is never applied. A new rank still begins with no moments.
+**Fix.** Nothing is deferred: a lagging step [is shorter](../shortened-steps.md). A lagging block's `mean` stays zero, so that no release can take it for a debt.
+What a checkpoint of 0.5.0 had deferred is [not applied](old-debt-was-paid-at-once.md), so that job goes on from exactly the weights that it had scored and would export.
 
 **Tests.** `tests/server/test_owed_steps.py`. `benchmarks.record` also asks each server's optimizer what it still owes, and failed when deferral was put back. `audit` cannot see that.
 The first two cases above now give -0.05 and 0.08. A lagging block is damped a little more, which may be the rest.

@@ -45,20 +45,36 @@ def test_any_checkpoint_that_steps_an_earlier_releases_sum_has_new_weights(monke
     assert idle and not any(each.record.same_as for each in idle)
 
 
-OLDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="older servers would wait")
-
-
-@pytest.mark.parametrize("is_current", [True, pytest.param(False, marks=OLDER)])
-def test_just_the_merges_that_are_saved_step_whatever_waits(monkeypatch, is_current):
-    closes = []
+def kinds_of_close(monkeypatch, is_current=True, **keys):
+    """Returns whether each was a barrier, and whether it left no sum to wait."""
+    kinds = set()
 
     def close_version(self, close, real=Shard._close_version):
-        closes.append(close)
+        kinds.add((close.barrier is not None, close.steps_all))
         real(self, close)
 
-    monkeypatch.setattr(
-        Leader, "is_current", property(lambda _: is_current, lambda *_: None), False
-    )
+    monkeypatch.setattr(Leader, "is_current", property(lambda _: is_current, lambda *_: 0), False)
     monkeypatch.setattr(Shard, "_close_version", close_version)
-    simulate(Scenario(make_job(train()), offices(40, 40), 2))
-    assert {(x.barrier is not None, x.steps_all) for x in closes} == {(True, True), (False, False)}
+    simulate(Scenario(make_job(train(**keys)), offices(40, 40), 2))
+    return kinds
+
+
+def open_case(reason, **keys):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.param(keys, marks=mark)
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        {},
+        open_case("older servers would wait", is_current=False),
+        open_case("no noise may hide a plain sum", optimizer="sgd"),
+    ],
+)
+def test_just_the_merges_that_are_saved_step_whatever_waits(monkeypatch, keys):
+    assert kinds_of_close(monkeypatch, **keys) == {(True, True), (False, False)}
+
+
+def test_no_checkpoint_of_plain_sgd_sends_offices_a_sum_that_lacks_its_cover(monkeypatch):
+    assert kinds_of_close(monkeypatch, optimizer="sgd") == {(True, False), (False, False)}

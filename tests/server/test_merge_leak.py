@@ -168,13 +168,6 @@ def test_plain_sgd_and_whole_layers_show_no_rare_tokens_either(model, setting):
     assert cooperative.best_attack(cooperative.job.fewest_merged) < CHANCE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its weights must be a plain sum")
-def test_plain_sgd_hides_a_lone_micro_batch_that_a_checkpoint_steps(model):
-    cooperative = Cooperative(*model, 1, settings=["train.optimizer=sgd", "model.lora_rank=16"])
-    cooperative.merging = Merging(steps_all=True)
-    assert cooperative.best_attack(1) < CHANCE
-
-
 @pytest.mark.parametrize("a_learns", [True, False])
 def test_the_attack_reads_a_lone_micro_batch_that_is_not_hidden(model, monkeypatch, a_learns):
     monkeypatch.setattr(Job, "fewest_merged", 1)

@@ -5,7 +5,6 @@ import torch
 
 from splitlap.job import Job, Model, Train, Wire
 from splitlap.learning.layout import Layout
-from splitlap.learning.optimizer import DEFERS_NOTHING
 from splitlap.server.collective import Collective
 from splitlap.server.replica import Replica
 
@@ -13,14 +12,14 @@ LAYOUT, K = Layout(("up",), ((24, 4),)), 10
 GRADIENT = 1e-2 * torch.randn(LAYOUT.size, generator=torch.Generator().manual_seed(0))
 
 
-def job_with(lag, codec="fp32", **model):
+def job_with(lag, codec="fp32"):
     train = Train(learning_rate=1e-6, optimizer="soap", schedule="constant", max_lag=lag)
-    return Job(Model("unused", **model), train=train, wire=Wire(codec))
+    return Job(Model("unused"), train=train, wire=Wire(codec))
 
 
-def replica_of(job, state=None, saved_by=None):
+def replica_of(job, state=None):
     weights = torch.zeros(LAYOUT.size)
-    return Replica(LAYOUT, job, Collective.alone("cpu"), weights, state, saved_by=saved_by)
+    return Replica(LAYOUT, job, Collective.alone("cpu"), weights, state)
 
 
 def changes(replica, gradient, steps, lag=0):
@@ -31,9 +30,9 @@ def changes(replica, gradient, steps, lag=0):
     return torch.stack(path).diff(dim=0)
 
 
-def owed_in_steps(job, state, saved_by, last_step):
+def owed_in_steps(job, state, last_step):
     """Returns what each later step takes with no new gradient, as a share of the last."""
-    later = changes(replica_of(job, state, saved_by), 0 * GRADIENT, 100)
+    later = changes(replica_of(job, state), 0 * GRADIENT, 100)
     return later @ last_step / last_step.square().sum()
 
 
@@ -47,28 +46,16 @@ def trained(job, lag=0):
 def test_only_the_momentum_is_owed_through_a_change_of_lag_and_it_lands_within_k(
     before, after, codec
 ):
-    state, last = trained(earlier := job_with(before, codec, cover=1), lag=before)
-    owed = owed_in_steps(job_with(after, codec, cover=1), state, earlier, last)
+    state, last = trained(job_with(before, codec), lag=before)
+    owed = owed_in_steps(job_with(after, codec), state, last)
     assert float(owed.sum()) == pytest.approx(1.5, rel=0.1)
     assert owed[K:].sum() < 0.01 * owed.sum()
 
 
-def test_a_salvage_that_is_saved_under_a_new_lag_owes_no_more():
-    """Its state is the last generation's, and its job the next one's."""
-    state, last = trained(job_with(0, cover=1))
-    job = job_with(3, cover=1)
-    assert float(owed_in_steps(job, state, job, last).sum()) == pytest.approx(1.5, rel=0.1)
-
-
 @pytest.mark.parametrize("after", [0, 1, 3])
-@pytest.mark.parametrize(("model", "more"), [({"cover": 1}, 19 / 2), ({}, 0)], ids=["0.5", "0.4"])
-def test_what_an_earlier_release_left_in_its_mean_is_taken_once_or_never(model, more, after):
-    """At a lag of 2, release 0.5.0 owed 19 times its mean. That of 0.4.0 was all in the weights."""
-    state, last = trained(earlier := job_with(2, **model))
-    del state[DEFERS_NOTHING]
+def test_what_an_earlier_release_left_in_its_mean_never_moves_the_weights(after):
+    """Under a lag, that of 0.4.0 is in the weights already, and that of 0.5.0 too old."""
+    state, last = trained(job_with(2))
     state["up/mean"] = state["up/momentum"] / 2
-    job = job_with(after, **model)
-    assert float(owed_in_steps(job, state, earlier, last).sum()) == pytest.approx(1.5 + more, 0.1)
-    saved_again = replica_of(job, state, earlier).optimizer_state()
-    again = owed_in_steps(job, saved_again, job, last)
-    assert float(again.sum()) == pytest.approx(1.5 + more, 0.1)
+    assert float(owed_in_steps(job_with(after), state, last).sum()) == pytest.approx(1.5, rel=0.1)
+    assert replica_of(job_with(after), state).optimizer_state()["up/mean"].any() == (not after)

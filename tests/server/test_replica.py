@@ -5,7 +5,7 @@ from tier_helpers import on_tier
 
 from splitlap.job import Job, Model, OwnCut, Train, Wire
 from splitlap.learning.layout import Layout
-from splitlap.learning.optimizer import DEFERS_NOTHING, BlockOptimizer, server_step
+from splitlap.learning.optimizer import BlockOptimizer, server_step
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.tier_messages import Close
 from splitlap.server.replica import Merging, Replica
@@ -15,7 +15,6 @@ from splitlap.storage.contents import Contents
 pytestmark = pytest.mark.timeout(120, method="thread")
 
 LAYOUT = Layout(("down", "bias", "up"), ((4, 24), (5,), (24, 4)))
-LABEL = {DEFERS_NOTHING: torch.tensor(1)}
 GRADIENTS = torch.randn(8, 6, LAYOUT.size, generator=torch.Generator().manual_seed(0)) * 100
 TOKENS = [5, 500, 128, 1, 77, 128]
 
@@ -48,7 +47,7 @@ def test_any_tier_gives_one_optimizers_result_on_identical_replicas(size, settin
         expected += optimizer.change(gradients.sum(0), server_step(job, 0, sum(TOKENS), 1))
     results = train(size, job, GRADIENTS)
     torch.testing.assert_close(results[0][0], expected)
-    torch.testing.assert_close(results[0][1], optimizer.state() | LABEL)
+    torch.testing.assert_close(results[0][1], optimizer.state())
     assert all(torch.equal(weights, results[0][0]) for weights, _ in results)
 
 
@@ -61,7 +60,7 @@ def test_the_whole_blocks_norm_clips_every_servers_part():
         expected += optimizer.change(gradients.sum(0), server_step(job, 0, sum(TOKENS), 1))
     for weights, state in train(3, job, versions):
         torch.testing.assert_close(weights, expected)
-        torch.testing.assert_close(state, optimizer.state() | LABEL)
+        torch.testing.assert_close(state, optimizer.state())
 
 
 def test_an_overflow_in_one_servers_part_stops_them_all_and_spoils_none():

@@ -19,7 +19,6 @@ from itertools import accumulate, pairwise
 from typing import Any
 
 import torch
-from msgspec import UNSET
 from torch import Tensor
 
 from splitlap import parts
@@ -43,8 +42,6 @@ WHOLE_MERGES = 8  # are levelled whole: a few merges' steepest directions show t
 STIFFNESS_NORM = 2  # the longest gradient, before clipping, that a step's damping allows for
 LARGE_BLOCK = 2**20  # weights: from here a step's time is in its arithmetic and its bytes
 MOST_THREADS = 8
-DEFERS_NOTHING = "defers_nothing"  # labels a state that no server of release 0.5.0 had a part in
-DEFERRED_FOR_EACH_LAG = 10  # steps over which release 0.5.0 spread part of a lagging one
 STACKED_WEIGHTS = 2**18
 
 
@@ -189,13 +186,6 @@ def _fits(rule: Rule, saved: dict[str, Tensor]) -> bool:
     return soap == ("left" in saved) and (soap or rule.state.keys() <= saved.keys())
 
 
-def _owed_steps(state: dict[str, Tensor], job: Job) -> int | None:
-    """For `Soap.take_over_mean`. Release 0.4.0 deferred nothing, and its jobs have no cover."""
-    if DEFERS_NOTHING in state or not job.train.lag_bound:
-        return None
-    return 0 if job.model.cover is UNSET else DEFERRED_FOR_EACH_LAG * job.train.lag_bound - 1
-
-
 class BlockOptimizer:
     """Steps the tensors `owned` of a block. `shared` says that it is the shared client block."""
 
@@ -213,7 +203,7 @@ class BlockOptimizer:
         self._plain, self._exact = job.train.optimizer == "sgd", job.wire.codec == "fp32"
         self._rules = {} if self._plain else _rules(layout, owned, job.train, shared, device)
         self._threaded = device == "cpu" and len(owned) > 1 and self.layout.size >= LARGE_BLOCK
-        self._job, self._decay = job, job.train.weight_decay
+        self._decay = job.train.weight_decay
         self._levels = shared and job.model.adapter == "lora"
         has_a = self._levels and any(map(is_a, layout.names))
         self.rare = RareSteps(job, layout, self.layout, device) if has_a else None
@@ -307,8 +297,8 @@ class BlockOptimizer:
                     state[f"{name}/{key}"] = piece.to("cpu", copy=True)
         return state
 
-    def load(self, state: dict[str, Tensor], saved_by: Job | None = None) -> None:
-        """Takes its own tensors from the whole block's state, which that job or its own saved.
+    def load(self, state: dict[str, Tensor]) -> None:
+        """Takes its own tensors from the whole block's state.
 
         State that another rule left, before a change of mode, is given up for a new warm-up.
         """
@@ -334,7 +324,7 @@ class BlockOptimizer:
                 for key, tensor in rule.state.items():
                     tensor.copy_(own[key])
             if isinstance(rule, Soap):
-                rule.take_over_mean(_owed_steps(state, saved_by or self._job))
+                rule.forget_unused_mean()
 
 
 class OwnSteps:

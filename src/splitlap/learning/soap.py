@@ -80,17 +80,10 @@ class Soap:
             self._turn(steps)
         return torch.unflatten(tiles, 0, self._grid[::2]).transpose(1, 2).reshape(self._shape)
 
-    def take_over_mean(self, owed_steps: int | None) -> None:
-        """Makes a loaded `mean` safe, whatever the lag was when it was saved, and is now.
-
-        Only a block with no lag keeps one. A lagging block of release 0.5.0 had there what it had
-        deferred, which was still to move the weights by `owed_steps` times that. None: no debt.
-        """
-        if not self._beta or (self._is_fresh and owed_steps is None):
-            return
-        of_momentum = self._beta / (1 - self._beta)  # the steps that it is still to take
-        self.state["momentum"].add_(self.state["mean"], alpha=(owed_steps or 0) / of_momentum)
-        self.state["mean"].zero_()
+    def forget_unused_mean(self) -> None:
+        """A lagging block keeps none, and release 0.5.0 would add one to its steps."""
+        if self._beta and not self._is_fresh:
+            self.state["mean"].zero_()
 
     def right_gram(self) -> Tensor:
         """Returns the running mean of GᵀG for each matrix of a stack, with 0 between tiles."""

@@ -132,14 +132,14 @@ class Engine:
         to_save = (
             salvaged.at if salvaged and begin.salvage and not begin.salvage.is_planned else None
         )
-        if to_save and begin.current:
+        if to_save and begin.current and job.fills_thin_sums:
             given = start, to_save, begin, collective.twin, self.sizes.shape[2]
             start, to_save = await asyncio.to_thread(fit_to_save, *given)
         self.lanes.forget_pace()  # a pause or a drain's last passes may have set it
         self.remains.free()
         block = self.shape.server, job, collective, start.server, start.optimizer
         replica = await asyncio.to_thread(
-            Replica, *block, upgraded=begin.upgraded, current=begin.current, saved_by=start.job
+            Replica, *block, upgraded=begin.upgraded, current=begin.current
         )
         self.anchors.code_by(job.wire)
         self.anchors.generation = begin.generation

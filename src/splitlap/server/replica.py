@@ -18,7 +18,7 @@ from torch.nn.functional import hardshrink
 
 from splitlap.job import Job
 from splitlap.learning.layout import Layout
-from splitlap.learning.optimizer import DEFERS_NOTHING, BlockOptimizer, owners, squared_norm
+from splitlap.learning.optimizer import BlockOptimizer, owners, squared_norm
 from splitlap.learning.step_size import Factors, Pace, Step, Sums, step_size
 from splitlap.planning.pace import trip_tokens
 from splitlap.protocol.tier_messages import FEWEST_CONTRIBUTORS
@@ -129,7 +129,7 @@ class Replica:
     Every office is sent that step, so gradients too few to hide each other's words wait for more.
     No checkpoint may hold them, so a merge that is to be saved steps them, filled up with noise.
     In an `upgraded` tier a large block may cross in bytes. One that is not `current` has servers of
-    earlier releases, which do save such sums, in the optimizer's state.
+    earlier releases. It does save such sums, in the optimizer's state, and so does plain SGD.
     """
 
     summed: Summed  # by the last step
@@ -147,10 +147,9 @@ class Replica:
         shared_width: int | None = None,
         upgraded: bool = False,
         current: bool = True,
-        saved_by: Job | None = None,
     ) -> None:
         self._job, self._collective, self._shared_width = job, collective, shared_width
-        self.stopwatch, self._is_current = Stopwatch(), current
+        self.stopwatch = Stopwatch()
         owned = owners(layout, collective.size)
         self._sizes = [sum(math.prod(layout.shapes[index]) for index in run) for run in owned]
         self._crossing = crossing_for(job, self._sizes, upgraded)
@@ -163,7 +162,7 @@ class Replica:
         self._stepped_at = float((optimizer_state or {}).get(STEPPED_AT, 0))
         self._offset = sum(self._sizes[: collective.rank])
         if optimizer_state:
-            self._optimizer.load(optimizer_state, saved_by)
+            self._optimizer.load(optimizer_state)
             self._take_up_waiting(optimizer_state)
         self.weights = weights.to(device, copy=True)
         self._gradient = torch.zeros_like(self.weights)
@@ -382,7 +381,7 @@ class Replica:
         return self._gather_state(state, None, self._collective) if self.holds_sums else state
 
     def _own_state(self) -> dict[str, Tensor]:
-        state = {DEFERS_NOTHING: torch.tensor(1)} if self._is_current else {}
+        state = {}
         if self._stepped_at:
             state[STEPPED_AT] = torch.tensor(self._stepped_at)
         if self._fullest:

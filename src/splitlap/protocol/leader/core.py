@@ -826,7 +826,7 @@ class Leader(Core):
             dict(self.measures.crew.turns.by_office),
             is_salvage=is_salvage,
             is_last=is_last,
-            steps_held_sum=self.holds_sum and (is_last or self.is_current),
+            steps_held_sum=self.holds_sum and (is_last or self._saves_no_sum),
         )
         self._next_checkpoint, self._all_saved_at = self._next_checkpoint + 1, self.now
         self._work_at_barrier = self._folded_at_barrier = 0
@@ -853,7 +853,7 @@ class Leader(Core):
             merge_pace=crew.merge_pace(self._whole_batch, self.progress),
             pupils=crew.pupils,
             versions_to_come=self._versions_to_come(),
-            steps_all=self.is_current and barrier is not None,
+            steps_all=self._saves_no_sum and barrier is not None,
         )
         if merge:
             is_idle = self.batching.is_idle(self.plan.admitting)
@@ -867,6 +867,10 @@ class Leader(Core):
             return 0
         versions = min(self.version, self.measures.trained / self._whole_batch)  # with no round's
         return int(versions * (1 - self.progress) / self.progress)
+
+    @property
+    def _saves_no_sum(self) -> bool:
+        return self.is_current and self.job.fills_thin_sums
 
     def _is_last_merge(self) -> bool:
         """Tells whether the job has had all the text that it will get."""
