@@ -433,3 +433,15 @@ Each awaits its independent check.
 | test_recovery: `..._server_that_was_down_stays...` (xfail) | Its tier had two servers and saves with one holder. It is replaced by `test_saved_work_that_only_silent_servers_could_have_is_not_given_up_unasked`, with five and three |
 | test_former_registry: `test_a_move_keeps_a_step_back...` | The old registry is unchanged but for its owner, which the next test checks |
 | simulator/lifecycle/operator | A recovery knows whose present folders it was given. One that hears too few servers is now refused |
+
+## With one rule for when rounds stop, and terms in passes
+
+Each awaits its independent check. None injects a fault.
+
+| test | change |
+|---|---|
+| test_answers: six tests of gain, patience and slipping | Deleted with those rules. test_round_gains replaces them. A history now keeps the last two checks, and not each pass's best. |
+| test_rounds: `test_noise_and_contradiction_...` | One round in vain ends them, where it took two. |
+| test_rounds: `test_rounds_that_only_do_harm_...` | Its one round now does the harm that its two did. |
+| test_policy, test_lessons: the terms' tests | They set and count passes, where they had rounds and a fixed share. |
+| test_system_feedback: two counts of pairs | They ask the same figure under its new name, `pairs_gained`. The later job's must also prefer fewer than that. |

@@ -295,6 +295,17 @@ def test_under_a_lag_an_office_has_rounds_before_it_can_vanish(lag, early):
     assert states(result) == ["learnt"]
 
 
+def test_a_mark_is_passed_though_progress_falls_back_before_its_round(monkeypatch):
+    def progress(measures):
+        leader = getattr(world.tier.generation, "leader", None)
+        has_fallen = leader and leader.rounds.wants_rest and not measures.rounds.lessons
+        return 0.2 if has_fallen else real(measures)
+
+    real, world = Measures.progress.fget, World(scenario("slow", prose=600, max_lag=2))
+    monkeypatch.setattr(Measures, "progress", property(progress))
+    assert events(run_with_rounds(world), "round")[0]["generation"] == 2
+
+
 def test_an_early_round_is_no_part_of_the_jobs_progress(monkeypatch):
     seen, follow = [], StandIns.follow
 
