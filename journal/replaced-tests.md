@@ -402,7 +402,7 @@ No fault, limit, timing or seed changed. Each of these awaits its independent ch
 
 | test or benchmark | change |
 |---|---|
-| test_system_survivors, test_system_membership | They no longer add a waiting sum to the weights before they count each micro-batch. The first also wants no sum in any checkpoint. |
+| test_system_survivors | It no longer adds a waiting sum to the weights before it counts each micro-batch, and but for SGD wants no sum in any checkpoint. test_system_membership is back to 0.5.0's. |
 | test_system_own_cuts: A learns | It keeps its fault and its check of the weights. A now steps at every checkpoint, so the count of news without A moved to a new test that has few checkpoints. |
 | test_system_mathematics, and the tests that use its reference | The reference steps what waits at each logged checkpoint, and both sides draw a known noise. Those that had no entry now have `with_no_deadlines`. |
 | test_system_last_merge | Its first run stands for a cluster whose upgrade is not finished, since no other leaves a sum in a checkpoint. |
@@ -410,7 +410,7 @@ No fault, limit, timing or seed changed. Each of these awaits its independent ch
 | test_locked_sums, test_system_locked_sums, and one test each of test_last_merge and test_enrolment | Deleted with the locks. test_thin_sums replaces them. |
 | test_salvage: deferred steps among the missed versions; test_lagged_steps: the whole rate in a flat direction | Deleted with deferral. test_owed_steps replaces them. |
 | test_waiting_merges | A job that ends must have A's gradients in its weights, at K = 0 too, and an old checkpoint's sum is stepped however thin. |
-| `simulator/member`, `benchmarks/record` | A round's client half is waived, and may not be merged. The record wants no sum in any checkpoint, and no lock. Its blackouts wait for a save, and no longer for a saved sum. An office's new learner forgets the last one's gradients, which ends the false alarm of seed 902. |
+| `simulator/member`, `benchmarks/record` | A round's client half is waived, and may not be merged. The record wants no sum in the export, none in any checkpoint but SGD's, and no lock. Its blackouts wait for a save, and no longer for a saved sum. An office's new learner forgets the last one's gradients, which ends the false alarm of seed 902. |
 
 ## With regroupings that wait for live servers
 
