@@ -119,6 +119,16 @@ def test_a_reread_takes_up_a_vouching_and_takes_it_back_even_in_a_round(office):
     assert all((lessons.batch(chats, index).owners == NOBODY).all() for index in range(64))
 
 
+@pytest.mark.parametrize("first_name", ["fees.vouched.jsonl", "fees.jsonl"])
+def test_a_fact_is_repeated_by_itself_though_a_logs_chat_has_taught_it(office, first_name):
+    office.read({"log.jsonl": [(*FEE, *SECRET)]})
+    office.read({first_name: [FEE]}, reread="changes")
+    (office.data / first_name).rename(office.data / "faq.vouched.jsonl")
+    repeated = office.read({}, reread="changes").repeated()
+    assert repeated == office.having(FEE[1]) - office.having(SECRET[1]) and len(repeated) == 1
+    assert len(office.read({"more.jsonl": [("Hi", "Ho")]}, reread="changes").examples) == 3
+
+
 def tried_for_recital(office, lessons):
     """Finds the answers that are tried after one pass, of a model that gives none."""
     head = SimpleNamespace(ranks_first=lambda hidden, _: hidden[:, 0] > 0)

@@ -312,11 +312,26 @@ class Segment:
             whole = set[bytes]().union(*(self.held[file] for file in giving))
             only, self._listed = (changes.owed & present) | (whole - present), present | whole
         self.corrected = self._corrected(earlier, changes, seen)
+        seen -= self._held_by_unvouched(earlier, changes)
         seen = (seen - self.corrected).union(tested or (), self.struck)
         earlier.withdrawn -= self.corrected
         # What the office has vouched for may be repeated, so it need not wait after an edit.
         due = changes.due.union(*(x.pieces for x in chain(*self.rows.values()) if x.is_insisted))
         return Repeats(seen, ever, earlier.withdrawn, present, just, only, due)
+
+    def _held_by_unvouched(self, earlier: Contents, changes: _Changes) -> set[bytes]:
+        """Finds the answers that it insists on, and that only chats which get no round teach.
+
+        Those are new, as they would be in a first reading.
+        """
+        rows = [*chain(*self.rows.values())]
+        vouched = {name for row in rows if row.is_vouched for name in (row.digest, *row.pieces)}
+        taught = [(x.digest, {y.digest for y in x.pieces}) for x in earlier.sources if x.is_chat]
+        found = {piece for row in rows if row.is_insisted for piece in row.pieces}
+        found &= set[bytes]().union(*(own for _, own in taught))
+        found.difference_update(*(own for name, own in taught if name in vouched or own <= vouched))
+        changes.known -= {x.digest for x in rows if x.is_insisted and found.intersection(x.pieces)}
+        return found
 
     def _corrected(self, earlier: Contents, changes: _Changes, seen: set[bytes]) -> set[bytes]:
         """Finds the lines that are to be erased, and taught as they now are."""
