@@ -134,6 +134,7 @@ class Listing(msgspec.Struct):
     stock: set[int] = set()
     struck: set[bytes] = set()
     strays: set[str] = set()
+    top: bytes = b""
 
     def held_by(self, name: str) -> set[bytes]:
         own = self.held.get(name)

@@ -2,6 +2,7 @@
 
 import hashlib
 import logging
+import os
 from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -22,7 +23,7 @@ from splitlap.learning.positions import longest_input
 from splitlap.planning.lengths import LONGEST_DERIVED
 from splitlap.protocol.ledger import Account
 from splitlap.records.batches import Snapshot
-from splitlap.records.contents import Contents, Withdrawal
+from splitlap.records.contents import Contents, Listing, Withdrawal
 from splitlap.records.earlier_jobs import History, history_under
 from splitlap.records.early import EarlyReading
 from splitlap.records.excluded_later import excluded_among, withdrawal
@@ -72,6 +73,10 @@ ONLY_WHOLE = (
 EXCLUDED = (
     "Withdrawing %s (%s). Lines that other files also hold stay, and so does what the model has "
     "learnt."
+)
+OTHER_FOLDER = (
+    "this job's text was read from another folder than {}, so nothing could be excluded from it. "
+    "To teach this folder in its place, start `client` with --reread."
 )
 TESTED = (
     "Withdrawing the test folder's text from %s. What the model has learnt of it stays, so the "
@@ -163,6 +168,8 @@ class _Opening:
         if kept:
             _require_privacy(kept, self.privacy, self.path)
             kept = self._withdrawn(kept)
+            if not self.options.reread and _is_of_another_folder(kept, self.data):
+                raise UserError(OTHER_FOLDER.format(self.data))
             if self.options.reread and kept.has_given_up and not other:
                 given_up = kept.account(train.epochs)
                 other = replace(given_up, server_set=given_up.rereads.withdrawn)
@@ -321,6 +328,14 @@ def _kept(path: Path, recipe: Recipe, any_length: bool) -> Snapshot | None:
     except Damaged:
         log.warning("%s is damaged. Making it again from the files.", path)
     return None
+
+
+def _is_of_another_folder(kept: Snapshot, data: Path) -> bool:
+    """One that has only moved still has some of the files. One that is away shows nothing."""
+    listing = kept.manifest.read_listing() if kept.manifest.contents else Listing()
+    if listing.top in (b"", os.fsencode(os.path.abspath(data))) or is_away(data):
+        return False
+    return bool(listing.held) and not any(os.path.exists(path_of(x, data)) for x in listing.held)
 
 
 def _require_privacy(kept: Snapshot, privacy: Privacy, path: Path) -> None:

@@ -161,6 +161,8 @@ def test_another_folder_takes_the_place_of_a_whole_share(site, monkeypatch):
     monkeypatch.setattr(os.path, "ismount", lambda path: str(path) == str(whole))
     site.open(KEEP_NAMES)
     site.data = whole / "local"
+    with pytest.raises(UserError, match="another folder"):
+        site.open(KEEP_NAMES)
     assert site.taught(site.open(KEEP_NAMES, reread="changes")) == Counter(LOCAL)
 
 

@@ -1,5 +1,6 @@
 """Takes the concealed text out of a DOCX file, and spells out what anydoc would drop."""
 
+import math
 import posixpath
 import re
 from collections.abc import Callable
@@ -76,6 +77,10 @@ def _drop_concealed(story: Any, styles: Styles, colours: Theme, cleaned: Cleaned
     for row in list(story.iter("{*}tr")):
         if is_on(row.find("{*}trPr/{*}del")) or is_on(row.find("{*}trPr/{*}hidden")):
             row.getparent().remove(row)
+        elif get(height := row.find("{*}trPr/{*}trHeight"), "hRule") == "exact":
+            if is_tiny(_number(height) / 20) and "".join(row.itertext("{*}t")).strip():
+                cleaned.problems.append(CONCEALED)
+                row.getparent().remove(row)
     for shape in list(story.iter("{*}docPr", "{*}shape", "{*}rect")):
         is_drawing = shape.get("hidden") in ("1", "true")
         if is_drawing or re.search(r"visibility: ?hidden", shape.get("style", "")):
@@ -107,7 +112,7 @@ def _drop_concealed(story: Any, styles: Styles, colours: Theme, cleaned: Cleaned
             elif is_symbolic(font := get(properties.get("rFonts"), "ascii") or ""):
                 for text in run.iterfind("{*}t"):
                     text.text = "".join(symbol(font, ord(c)) for c in text.text or "")
-            elif get(properties.get("vertAlign"), "val") == "superscript":
+            elif _is_raised(properties):
                 for text in run.iterfind("{*}t"):  # a note's number must not join a sum
                     text.text = (text.text or "").translate(SUPERSCRIPT)
         # Word gives no number to a paragraph that is wholly gone.
@@ -130,9 +135,19 @@ def _join_paragraphs(story: Any) -> None:
             paragraph.getparent().remove(paragraph)
 
 
+def _number(element: Any, otherwise: float = math.inf) -> float:
+    value = get(element, "val") or ""
+    return int(value) if value.isdecimal() else otherwise
+
+
+def _is_raised(properties: dict[str, Any]) -> bool:
+    """A converter nudges whole lines up, but by less than a third of their size."""
+    is_high = 3 * _number(properties.get("position"), 0) >= _number(properties.get("sz"), 22)
+    return is_high or get(properties.get("vertAlign"), "val") == "superscript"
+
+
 def _is_concealed(properties: dict[str, Any], paper: Colour | None) -> bool:
-    halves = get(properties.get("sz"), "val") or ""  # of a point
-    tiny = halves.isdecimal() and is_tiny(int(halves) / 2)
+    tiny = is_tiny(_number(properties.get("sz")) / 2)  # it is in halves of a point
     if tiny or any(is_on(properties.get(name)) for name in CONCEALING):
         return True
     highlight = get(properties.get("highlight"), "val") or "none"
@@ -169,9 +184,11 @@ def _heads(table: Any, paragraph: Any, find: Find) -> bool:
 
 
 def _shade(shading: Any) -> Colour | None:
-    if get(shading, "val") == "solid":
-        return from_hex(get(shading, "color")) or BLACK
-    return from_hex(get(shading, "fill"))
+    ink, fill = from_hex(get(shading, "color")) or BLACK, from_hex(get(shading, "fill"))
+    if dots := re.fullmatch(r"pct(\d\d?)", get(shading, "val") or ""):
+        share = int(dots[1]) / 100
+        return tuple(share * a + (1 - share) * b for a, b in zip(ink, fill or WHITE, strict=True))
+    return ink if get(shading, "val") == "solid" else fill
 
 
 def _spell_out(story: Any) -> None:
