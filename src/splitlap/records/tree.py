@@ -106,7 +106,7 @@ class Tree:
             followed.add(way)
         if folder in self.folders or len(folder.relative_to(self.top).parts) > DEEPEST_FOLDER:
             return False
-        is_own = any((folder / each).exists() for each in OWN)
+        is_own = any(os.path.exists(folder / each) for each in OWN)
         return (_is_hidden(folder.name) or not is_clutter(folder)) and not is_own
 
 

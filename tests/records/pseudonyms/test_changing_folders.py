@@ -147,8 +147,14 @@ def test_a_move_into_an_excluded_folder_that_cannot_be_listed_withdraws(site, mo
             raise PermissionError
         return real(path)
 
+    def stat(path, real=os.stat, **more):
+        if "SEALED/" in str(path):
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return real(path, **more)
+
     (site.data / "SEALED").mkdir()
     monkeypatch.setattr(os, "scandir", scandir)
+    monkeypatch.setattr(os, "stat", stat)
     monkeypatch.setattr(os, "access", lambda path, *_: not str(path).endswith("SEALED"))
     site.open(privacy := Privacy(keep_names=True, exclude=("SEALED",)))
     (site.data / "local/0.txt").rename(site.data / "SEALED/0.txt")

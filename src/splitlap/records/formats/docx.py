@@ -77,10 +77,9 @@ def _drop_concealed(story: Any, styles: Styles, colours: Theme, cleaned: Cleaned
     for row in list(story.iter("{*}tr")):
         if is_on(row.find("{*}trPr/{*}del")) or is_on(row.find("{*}trPr/{*}hidden")):
             row.getparent().remove(row)
-        elif get(height := row.find("{*}trPr/{*}trHeight"), "hRule") == "exact":
-            if is_tiny(_number(height) / 20) and "".join(row.itertext("{*}t")).strip():
-                cleaned.problems.append(CONCEALED)
-                row.getparent().remove(row)
+        elif _is_flat(row.find("{*}trPr/{*}trHeight")) and "".join(row.itertext("{*}t")).strip():
+            cleaned.problems.append(CONCEALED)
+            row.getparent().remove(row)
     for shape in list(story.iter("{*}docPr", "{*}shape", "{*}rect")):
         is_drawing = shape.get("hidden") in ("1", "true")
         if is_drawing or re.search(r"visibility: ?hidden", shape.get("style", "")):
@@ -138,6 +137,10 @@ def _join_paragraphs(story: Any) -> None:
 def _number(element: Any, otherwise: float = math.inf) -> float:
     value = get(element, "val") or ""
     return int(value) if value.isdecimal() else otherwise
+
+
+def _is_flat(height: Any) -> bool:
+    return get(height, "hRule") == "exact" and is_tiny(_number(height) / 20)
 
 
 def _is_raised(properties: dict[str, Any]) -> bool:
