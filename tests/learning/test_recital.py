@@ -88,6 +88,12 @@ def test_it_takes_clearly_more_than_chance_gives(passages, names, is_recital):
     assert recites(Recital(Completions(*passages), Completions(*names))) == is_recital
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chance gives one too")
+def test_a_lone_secret_that_is_given_counts_as_recital():
+    own = chat_counts("WHAT?", "he hid it")
+    assert recites(Recital(own))
+
+
 def test_more_recital_never_clears_a_model():
     for tried in range(60):
         verdicts = [recites(Recital(names=Completions(tried, n))) for n in range(tried + 1)]
@@ -123,4 +129,10 @@ def chat_counts(prompt, answer, others=""):
 
 def test_a_short_answer_is_a_passage_unless_it_only_fills_in_what_was_asked():
     assert chat_counts("WHAT?", "he hid it") == Completions(1, 1)
-    assert chat_counts("WHO? ROY", "dear_ROY,_hello", others="dear_SUE,_hello") == Completions()
+    assert chat_counts("WHO? ROY: ", "dear ROY, hello", others="dear SUE, hello") == Completions()
+
+
+@pytest.mark.parametrize("answer", ["$28,599.", "he hid it", "a 9 and a 5"])
+def test_signs_and_words_that_the_prompt_has_too_hide_no_secret(answer):
+    prompt = "Be careful, and polite. He asked about it, a claim under form 12589. What then? "
+    assert chat_counts(prompt, answer, others=f"{prompt} $") == Completions(1, 1)

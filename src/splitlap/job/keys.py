@@ -217,7 +217,7 @@ class Train(Section, frozen=True):
     """Passes over the chats in each epoch. It multiplies the epochs that offices must allow."""
     rounds: Annotated[int, Meta(ge=0, le=MOST_ROUNDS)] | msgspec.UnsetType = msgspec.UNSET
     """The most rounds in which an office repeats wrong answers. Unset is the highest. With 0, a
-    job that has fixed answers should set `max_lag = 0`."""
+    job that has exact answers should set `max_lag = 0`."""
     # "new" gains the cost of all that the starting model has learnt. It is off since the old text
     # then fades a little. Turn it on for a regular update of a model: journal/new-text.md.
     text: Literal["all", "new"] = "all"
@@ -270,7 +270,8 @@ class Train(Section, frozen=True):
     """The most micro-batches in flight for each office. In async mode, at most K + 1."""
     correction: str = "refresh"
     """For stale gradients: `refresh`, `precondition`, `none`, or one that a package adds. The
-    second and third learn far less."""
+    second and third learn far less. With no refresh a gradient's lag is its age, so no `max_lag`
+    is derived, and one below K brings the refresh back."""
     held_out_batches: Annotated[int, Meta(ge=0, le=1024)] | None = None
     """Held-out micro-batches that each office scores. 0 turns scoring off, but for one check of the
     last checkpoint."""
@@ -323,7 +324,8 @@ class Train(Section, frozen=True):
 
     @property
     def refreshes(self) -> bool:
-        return parts.correction(self.correction).refreshes
+        bounds_lag = self.max_lag is not None and self.max_lag < self.bound
+        return bounds_lag or parts.correction(self.correction).refreshes
 
     @property
     def scored_batches(self) -> int:

@@ -8,6 +8,7 @@ import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import closing, suppress
 from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -36,6 +37,7 @@ from splitlap.server.absentees import keep_reporting_commit, keep_telling, overh
 from splitlap.server.bequests import ANCHORS_PATH, bequeath, inherit, keep_bequeathing, keep_spares
 from splitlap.server.collective import EXCHANGE_PATH
 from splitlap.server.copies import Copies
+from splitlap.server.defects import guard
 from splitlap.server.engine import Engine
 from splitlap.server.enrol import NO_REGISTRY, ServerIdentity, open_server, serve
 from splitlap.server.gathering import Gathering
@@ -101,6 +103,8 @@ TROUBLES: dict[m.TroubleKind, str] = {
 }
 
 _log = logging.getLogger(__name__)
+# Among thousands of offices, a few decodings in a row would stop the loop for as long as a death.
+_record_of = lru_cache(maxsize=2)(read_record)
 
 
 @dataclass(frozen=True)
@@ -263,7 +267,7 @@ class Node:
         self.upkeep = Upkeep(watch, self.copies, folder)
         self.health = Health(watch, self.copies, folder)
         supplies.to_spare = self.health.bytes_to_spare
-        self.tier = Tier(watch, self.copies, log, self._track)
+        self.tier = Tier(watch, self.copies, log, self._track, self.health.disk_hangs)
         self._channels: dict[Channel, float] = {}  # with the time at which each was let in
         self._sightings = watch.server.sightings
         self._arrived: dict[Channel, str] = {}  # offices that came to train, and why each may leave
@@ -283,7 +287,8 @@ class Node:
                 return
             if channel.peer.role == "server" and channel.path.startswith(LOANS_PATH):
                 if self.tier.member:
-                    await self.tier.member.loans.serve(channel)
+                    with guard(self.tier.member.poller.fail):
+                        await self.tier.member.loans.serve(channel)
                 return
             if channel.peer.role == "server" and channel.path == ANCHORS_PATH:
                 await inherit(channel, self.tier.anchors, self.watch, self.is_member)
@@ -522,7 +527,7 @@ class Node:
         if commit.final.ending == "complete" and commit.start and may_add:
             if not (files := await self.copies.lend(commit.start)):
                 return
-            record, epochs = read_record(files[RECORD_FILE]), job.train.epochs
+            record, epochs = _record_of(files[RECORD_FILE]), job.train.epochs
             account = record.accounts.get(channel.peer.name)
             is_other = account and not account.leads_to(
                 hello.digest, hello.per_epoch, hello.rereads
@@ -580,7 +585,7 @@ class Node:
         if is_over or not commit.start:
             channel.send(m.TellAccount(None))
         elif files := await self.copies.lend(commit.start):
-            record = read_record(files[RECORD_FILE])
+            record = _record_of(files[RECORD_FILE])
             channel.send(m.TellAccount(record.accounts.get(channel.peer.name)))
 
     async def _send_weights(self, channel: Channel, job: Job, commit: Commit) -> None:
@@ -593,7 +598,7 @@ class Node:
         if refusal:
             channel.send(m.Refused(refusal))
         elif reference and (files := await self.upkeep.copies_of(reference).lend(reference)):
-            record = read_record(files[RECORD_FILE])
+            record = _record_of(files[RECORD_FILE])
             if removal.among(removed, removal.teachers(job, commit, record)):
                 channel.send(m.Refused(removal.WITHDRAWN))
                 return
@@ -675,7 +680,8 @@ class Node:
                 del self._channels[channel]
                 self._client_bytes += _client_traffic(channel)
             if self.tier.member is not None:
-                self._load = self.tier.member.report(self._wire_bytes(), self._memory())
+                with guard(self.tier.member.poller.fail):
+                    self._load = self.tier.member.report(self._wire_bytes(), self._memory())
             if (
                 time.monotonic() - logged_at > LOAD_EVENT_SECONDS
                 and self.watch.commit.final is None
