@@ -168,7 +168,8 @@ class _Opening:
         if kept:
             _require_privacy(kept, self.privacy, self.path)
             kept = self._withdrawn(kept)
-            if not self.options.reread and _is_of_another_folder(kept, self.data):
+            is_to_teach = self.options.keep and not self.options.reread
+            if is_to_teach and _is_of_another_folder(kept, self.data):
                 raise UserError(OTHER_FOLDER.format(self.data))
             if self.options.reread and kept.has_given_up and not other:
                 given_up = kept.account(train.epochs)
