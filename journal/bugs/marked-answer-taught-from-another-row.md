@@ -6,6 +6,8 @@
 
 **Fix.** A skipped row carries its chat, and the reading strikes that answer in all of the file.
 
+The first version forgot the row's `documents`, and so struck every other case with that question and answer. Its independent check found that.
+
 **Test.** `test_an_answer_that_is_marked_off_is_learnt_from_no_row_of_its_log`.
 
 **Cost.** A corpus that `run` deals out still obeys such marks only in their order.

@@ -6,6 +6,8 @@
 
 **Fix.** `exchanges.py` has the one view: each side of each answer with its question. Labels, families, test copies and the search for names use it. `document.strings` gives a quoted string with escapes decoded, by itself, and writes it again only if it has changed. Decoding whole objects was rejected, since it would change how every JSON answer is spaced. The search for a new name drops the token that a sequence repeats.
 
+Its independent check found JSON that is cut short, or stands in a note, still unsearched. So the search also reads each escape as what it stands for, at its own length (`cells.Layout`). There `\n` before a small letter is left, since it may be part of a path.
+
 **Test.** `test_one_view.py`, `test_a_label_stays_as_a_correction`, `test_a_chat_that_is_rated`.
 
 **Cost.** The same files can give other pseudonyms and other held-out pairs than under 0.5.0, so a snapshot that is lost across the upgrade may need `--reread`.

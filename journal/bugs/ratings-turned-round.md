@@ -10,4 +10,6 @@ Holding back every unread yes or no was rejected. Exports have `pinned`, `archiv
 
 **Test.** `test_no_drawn_rating_is_turned_round_or_passed_over` draws 3,000 names and values. It found two gaps in the first version of the new rule: `negativeQuality` and `likedFlag`.
 
+**What the fix broke.** Its independent check found that words were sought inside others, so that a column such as Restraining Order or Bad Debt held back every note of a case list. Those words now have bounds, and beside a note only words of rating and of training count. It also found "Looks good to me" taught as the better answer, as in 0.5.0. A correction of only such words is now held back, and so is one in a row that calls its answer right. A remark in other words is still taken for an answer.
+
 **Cost.** Rows with such a field as `dislike_count: 0` or `correction: No` are now held back until it is renamed or emptied. A remark under `correction_note` is no longer bad feedback.

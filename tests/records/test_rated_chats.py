@@ -99,6 +99,9 @@ NOT_UNDERSTOOD = [
     {"correction": "✓"},
     {"correction": "No"},
     {"correction": "None"},
+    {"correction": "Looks good to me"},
+    {"correction": "N.A."},
+    {"is_correct": True, "correct_answer": "B"},
     {"correction": "No correction needed"},
     {"correct_answer": True},
     {"negative_feedback": True},
@@ -226,6 +229,16 @@ def test_a_dealt_chat_is_read_back_as_it_was_written():
     chats = [from_fields(row) for row in rows]
     found = readers.read("a.jsonl", io.BytesIO(b"".join(map(dealt_line, chats))))
     assert [chat for _, chat in found] == chats
+
+
+@pytest.mark.parametrize("name", ["a.jsonl", "a.csv"])
+def test_the_facts_of_a_matter_rate_nothing(name):
+    facts = {"Restraining Order": "No", "Wrongful Dismissal": "Yes", "Corroborating": "Photos"}
+    facts |= {"Goodwill": 0, "has_error": False, "failed": False, "Migrating": "Yes"}
+    assert read(PAIR | facts, name=name)[:2] == ([WRONG], [])
+    facts |= {"Bad Debt": "No", "Legal Aid Approved": "Yes", "Credit": "Bad"}
+    assert read({"notes": LEASE} | facts, name=name)[:2] == ([LEASE], [])
+    assert not read({"notes": LEASE, "Suitable for AI training": "No"}, name=name)[0]
 
 
 def test_the_column_that_is_read_rates_nothing():
@@ -453,6 +466,9 @@ def test_its_export_of_feedback_gives_the_answers_that_are_rated():
 
     found = read(feedback("first", -1), feedback("again", 1), name="a.json")
     assert found[:2] == ([f"-{WRONG}", f"+{RIGHT}"], [])
+    edited = feedback("again", -1)
+    edited["snapshot"]["chat"]["chat"]["history"]["messages"]["again"]["originalContent"] = WRONG
+    assert read(edited)[:2] == ([], [BAD_ANSWER])
 
 
 def test_exports_of_librechat_and_claude_are_read():

@@ -94,7 +94,9 @@ class BadAnswers:
 
 def _words(exchange: Exchange) -> int:
     calls = [each.function for each in exchange.answer.tool_calls]
-    return hash(msgspec.json.encode([exchange.question, exchange.answer.content, calls]))
+    asked = next((x for x in reversed(exchange.before) if x.role == "user"), None)
+    question = asked and (asked.content, asked.documents)
+    return hash(msgspec.json.encode([question, exchange.answer.content, calls]))
 
 
 def _setting(exchange: Exchange) -> frozenset[int]:

@@ -85,7 +85,7 @@ def _open_webui_turn(turn: Object, original: Object) -> Object:
     """An answer keeps its thumb when it is edited or copied, so that may be of other words."""
     is_edited = turn.get("originalContent") not in (None, turn.get("content"))
     is_copy = turn is not original and turn.get("annotation") == original.get("annotation")
-    turn = dict(turn)
+    turn = dict(turn) if is_edited else _without(turn, "originalContent")
     if isinstance(note := turn.get("annotation"), dict):
         # Its 1 is a thumb. The mark out of ten in its `details` only grades that.
         turn |= {"thumbs_up": note.get("rating"), "annotation": _without(note, "rating", "details")}
@@ -154,10 +154,10 @@ def _open_webui_feedback(row: Object, chat: Object, meta: Object, data: Object) 
     turns = own["messages"]
     if not (turns and _are_objects(turns) and turns[-1].get("id") == meta.get("message_id")):
         return Unusable(NO_RATED)
-    rated = _without(turns[-1], "annotation", "thumbs_up", OUTLIVED)  # the record is of this copy
+    rated = _without(turns[-1], "annotation", "thumbs_up", OUTLIVED)  # the record is newer
     own["messages"] = _only_last_learnt([*turns[:-1], rated])
     rating = {"thumbs_up": data.get("rating"), "data": _without(data, "rating", "details")}
-    return row | own | rating
+    return row | own | rating | {OUTLIVED: data.get("rating") != 1 and "originalContent" in rated}
 
 
 def _with_prefix(chat: Object) -> Object:

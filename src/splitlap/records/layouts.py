@@ -55,6 +55,7 @@ from splitlap.records.ratings import (
     correction_in,
     feedback_of,
     is_against,
+    may_rate_a_note,
     unclear,
     weights_in,
 )
@@ -232,7 +233,7 @@ def objected(row: Row) -> Chat:
 
     with suppress(Unusable):
         turns = [*map(named, _turns(fields := meant(row)))]
-        said = [*map(_said, turns)]
+        said = _with_sources([*map(_said, turns)], turns, fields)
         own = [at for at, each in enumerate(said) if each.role == "assistant"]
         bad = {at for at in own if is_open(is_rated_bad, turns[at], said[at])}
         bad.update(at for at in own[-1:] if is_open(_is_marked_bad, fields, said[at]))
@@ -303,7 +304,7 @@ def _from_columns(columns: list[str], row: Row) -> Document | None:
 
 
 def _unless_marked_off(prose: Text, fields: Row) -> Text:
-    if _is_marked_bad(fields, prose.text):
+    if _is_marked_bad({x: v for x, v in fields.items() if may_rate_a_note(x, v)}, prose.text):
         raise Unusable(MARKED_OFF)
     return prose
 

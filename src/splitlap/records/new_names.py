@@ -42,7 +42,7 @@ def showing_new_names(
     sought = {*known.phrases, *((word,) for word in (*known.words, *known.seldom))}
     sizes = {len(each) for each in sought}
     for source, text in earlier.texts(tokeniser):
-        if source.is_chat:
+        if "\\" in text:
             text += "\n" + ESCAPE.sub(lambda x: chr(int(x[1], 16)) if x[1] else " ", text)
         keys = keys_of(text)
         shown = sought.intersection(keys[at : at + n] for n in sizes for at in range(len(keys)))
@@ -63,6 +63,7 @@ def _innocent(
     doubtful: dict[bytes, set[str]], contents: Contents, privacy: Privacy, data: Path, tags: Path
 ) -> Iterator[bytes]:
     """Yields the documents in which a new reading would replace none of their doubtful words."""
+    from splitlap.records.pseudonyms.cells import Layout
     from splitlap.records.pseudonyms.detector import Detector, load_tagger
     from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
     from splitlap.records.pseudonyms.words import keys_of
@@ -73,7 +74,9 @@ def _innocent(
         for _, _, document in read_listed(files, Report(), contents.columns, 1):
             if isinstance(document, Unusable) or (name := digest_of(document)) not in doubtful:
                 continue
-            detector.study(texts := [x.text for x in phrases(document)], 1, lambda _: None)
+            detector.study(
+                texts := [Layout(x.text).text for x in phrases(document)], 1, lambda _: None
+            )
             spans = zip(texts, names.spans(texts), strict=True)
             replaced = " ".join(text[x.start : x.end] for text, own in spans for x in own)
             if doubtful[name].isdisjoint(keys_of(replaced)):

@@ -43,7 +43,8 @@ class Kind(Enum):
     MASK = auto()  # of tokens or turns, or a flag that trainers read in opposite ways
     TAGS = auto()  # or, as numbers, the labels of tokens or steps
     SUSPECT = auto()  # may be a rating, whatever it holds
-    SUSPECT_FLAG = auto()  # may be one, if it holds a yes or a no
+    SUSPECT_SWITCH = auto()  # may be one, if it holds a yes or a no
+    SUSPECT_FLAG = auto()  # likewise, but beside a note it is a fact of the matter
     STATE = auto()  # most often about something else
     OTHER = auto()
 
@@ -59,6 +60,7 @@ FLAG_KINDS = {  # what true and false mean
     Kind.OBJECTION: (Rating.OFF, Rating.PLAIN),
     Kind.SWITCH: (Rating.PLAIN, Rating.OFF),
 }
+BY_THEIR_FLAGS = Kind.SUSPECT_SWITCH, Kind.SUSPECT_FLAG
 AGAINST = {Rating.BAD, Rating.DOUBTED, Rating.OFF}
 WHOSE, ANSWER = "(?:user|human|overall|final|my)?", "(?:answer|response|reply)"
 IS = f"{WHOSE}{ANSWER}?(?:is|was)?"
@@ -74,7 +76,8 @@ KNOWN = {
     f"{IS}(?:approved|accepted|acceptable|ok|usable|useful|accurate|satisfied)": Kind.SIGN_OFF,
     f"{IS}(?:bad|wrong|thumbs?down|disliked?|downvoted?|hallucinat(?:ed|ion))": Kind.COMPLAINT,
     f"{IS}(?:incorrect|unhelpful|nothelpful|notcorrect)": Kind.COMPLAINT,
-    f"{IS}(?:error|skip|ignore|exclude|deleted|flagged|unfinished)": Kind.OBJECTION,
+    f"{IS}(?:skip|ignore|exclude|deleted|flagged|unfinished|failed)": Kind.OBJECTION,
+    f"{IS}(?:has)?errors?(?:count)?": Kind.OBJECTION,
     f"(?:do)?(?:not?|don'?t|never|skip|exclude|ignore)(?:use|for|from)*{LEARNING}": Kind.OBJECTION,
     f"(?:(?:use|include|ok)(?:for|in|to)|for)?(?!^training$){LEARNING}|trainable": Kind.SWITCH,
     f"{WHOSE}correct(?:ion|ed)|shouldbe": Kind.CORRECTION,
@@ -88,19 +91,23 @@ SUSPECTED = {
     # A pair's own scores do not change which is chosen.
     r"\Adate[\W_]|chosen|\Arejected_.|(?:score|rating|reward).rejected|attention_mask": Kind.OTHER,
     r"mask|loss_scale|train_on_|to_train": Kind.MASK,
-    r"(?<!ope)(?<!ene)(?<!rpo)rating|score|feedback|thumb|helpful|hallucinat|dislike": Kind.SUSPECT,
-    r"correct(?!ional)|(?<!\be)(?<!ine)quality|accura|(?:up|down).?vote|flagged": Kind.SUSPECT,
-    r"liked|approved|accepted|desirable|(?<![a-z])(?:is|was|has|not|un)?"
-    r"(?:rated|like|voted?|stars|grade|reward|rank|reaction|kto)s?(?![a-z])": Kind.SUSPECT,
-    rf"{LEARNING}|wrong|bad(?!g)|good(?!s)|error|mistake|fail|poor|satisf|usable|useless|outdated"
-    r"|(?<![a-z])(?:is|has)?(?:pass(?:ed)?|invalid|fix)\Z": Kind.SUSPECT_FLAG,
+    rf"(?<![a-z])(?:{WHOSE}|{ANSWER}|star|avg|total|has|needs|low|negative)rating": Kind.SUSPECT,
+    r"score|feedback|thumb|helpful|hallucinat|liked|dislike|(?:up|down).?vote": Kind.SUSPECT,
+    r"correct(?!ional)|(?<!\be)(?<!ine)quality|accura|flagged|desirable": Kind.SUSPECT,
+    r"(?<![a-z])(?:is|was|has|not|un)?(?:rated|like|voted?|stars|grade|reward|rank|reaction|kto)s?"
+    r"(?![a-z])": Kind.SUSPECT,
+    rf"(?:(?<![a-z])|for){LEARNING}(?![a-z])": Kind.SUSPECT_SWITCH,
+    r"wrong(?!ful)|bad(?![go])|good(?!s|will)|error|mistake|poor|usable|useless|outdated|approved"
+    r"|accepted|(?<![a-z])(?:is|has)?(?:pass(?:ed)?|invalid|fix)\Z": Kind.SUSPECT_FLAG,
     r"status|verdict|review|evaluation|judge?ment|rejected": Kind.STATE,
 }
 # An object of another name, such as `toxicity`, may turn round what its `label` means.
 HOLDERS = re.compile(r"meta(?:data)?|extra(?:_info)?|info|data|annotations?|user|human|\(outer\)")
-NO_ANSWER = re.compile(
-    r"\W*(?:(?:looks|all|it is|is) )?(?:ok(?:ay)?|fine|good|correct|same|unchanged|none|x"
-    r"|(?:no|not|none)(?: (?:changes?|corrections?|is|are|needed|required|necessary))+)?\W*"
+# A correction with no other word is a remark on the answer.
+REMARK = re.compile(
+    r"\b(?:n\W?a|nil|none|not?|ok(?:ay)?|fine|good|correct(?:ions?)?|right|same|agreed?|approved"
+    r"|(?:un)?change[ds]?|errors?|issues?|needed|required|necessary|applicable|tb[acd]|x|lgtm|see"
+    r"|above|below|looks|seems|all|answer|the|this|that|it|is|are|as|to|me)\b|\W"
 )
 EXPLICIT = "label", "kto_tag"  # one that is true settles a score or a remark beside it
 ROW_WEIGHTS = "weight", "train", "loss_weight", "sample_weight"
@@ -164,8 +171,25 @@ def unclear(field: str) -> Unusable:
 
 def marks(fields: Row, answer: str = "", depth: int = 0) -> Iterator[Mark]:
     """Each field that rates the answer, or holds an object that does."""
-    for name, value in named(fields).items():
-        yield from (x for x in _marks_in(name, value, answer, depth) if x.rating is not Rating.NONE)
+    own = named(fields)
+    found = [x for name, value in own.items() for x in _marks_in(name, value, answer, depth)]
+    vouching = (x for name, x in own.items() if kind_of(name) is Kind.VOUCHING)
+    is_praised = any(x.rating is Rating.GOOD for x in found) or any(
+        _number(_word(each)) == 1 for each in vouching
+    )
+    for field, rating in found:
+        if is_praised and rating is Rating.BAD and kind_of(field) is Kind.CORRECTION:
+            yield Mark(
+                field, Rating.UNCLEAR
+            )  # it may be a grader's key, or the same in other words
+        elif rating is not Rating.NONE:
+            yield Mark(field, rating)
+
+
+def may_rate_a_note(name: str, value: Any) -> bool:
+    """A case list has such columns as Bad Debt, and such values as "Bad"."""
+    is_word = isinstance(value, str) and _word(value) in ("bad", "wrong", "incorrect")
+    return kind_of(name) is not Kind.SUSPECT_FLAG and not (is_word and kind_of(name) is Kind.OTHER)
 
 
 @lru_cache(maxsize=1024)
@@ -218,7 +242,7 @@ def _correction(value: Any, answer: str) -> Rating:
         if given is None:
             return Rating.UNCLEAR
         return Rating.PLAIN if given == _number(word) else Rating.BAD
-    is_remark = NO_ANSWER.fullmatch(word) or PRAISE.fullmatch(word) or BLAME.fullmatch(word)
+    is_remark = not REMARK.sub("", word) or PRAISE.fullmatch(word) or BLAME.fullmatch(word)
     return Rating.UNCLEAR if is_remark else Rating.BAD
 
 
@@ -240,7 +264,7 @@ def _rating(kind: Kind, word: str) -> Rating:
         return Rating.PLAIN if kind in FLAG_KINDS else Rating.NONE
     if kind not in FLAG_KINDS:
         is_flag = number in (0, 1) or word == "x"
-        if kind in (Kind.MASK, Kind.SUSPECT) or (kind is Kind.SUSPECT_FLAG and is_flag):
+        if kind in (Kind.MASK, Kind.SUSPECT) or (is_flag and kind in BY_THEIR_FLAGS):
             return Rating.UNCLEAR
         is_blamed = BLAME.fullmatch(word) or (leaning is False and kind is not Kind.OTHER)
         return Rating.DOUBTED if is_blamed else Rating.NONE

@@ -37,7 +37,7 @@ def replace(tagged, tmp_path):
     def replace(*texts, listed=(), key=b"key", others=()):
         with closing(detector.Detector(detector.load_tagger(None), tmp_path / "tags")) as tags:
             names = Pseudonymiser(tags, known_names(listed), key)
-            names.study(lambda: [*texts, *others], 1, lambda _: None)
+            names.study(lambda: [Layout(x).text for x in (*texts, *others)], 1, lambda _: None)
             layouts = [Layout(x, (), y) for x, y in zip(texts, ["", *texts], strict=False)]
             return "|".join(names.replace(layouts, [[(0, len(t))] for t in texts], b"document"))
 

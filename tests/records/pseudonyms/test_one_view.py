@@ -133,3 +133,17 @@ def test_a_name_that_is_listed_during_the_search_is_withdrawn_at_the_next_start(
         office, open_snapshot(*where, privacy=privacy, on_progress=list_it)
     )
     assert "Honeysuckle" not in shown(office, open_snapshot(*where, privacy=privacy))
+
+
+def test_a_listed_name_is_found_in_json_that_is_cut_short(replace):
+    cut = json.dumps({"note": "With:\nHarriet and Zoë Müller, who were late"})[:-5]
+    taught = replace(cut, listed=["Harriet Quennell", "Zoë Müller"])
+    assert taught.startswith('{"note": "With:\\n') and taught.endswith(", who were l")
+    assert not any(piece in taught for piece in ("Harriet", "u00", "ller", "\xad"))
+
+
+def test_a_mark_on_one_case_holds_for_no_other_documents(office):
+    row = {"prompt": "Is the notice valid?", "completion": "It is valid."}
+    rows = [row | {"documents": [f"The notice was served on day {n}."]} for n in range(3)]
+    rows[0]["do_not_train"] = True
+    assert len(office.texts(office.prepare(rows, KEEP_NAMES))) == 2

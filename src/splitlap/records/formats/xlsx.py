@@ -36,7 +36,8 @@ from splitlap.records.formats.found import (
 )
 from splitlap.records.formats.shapes import Theme
 from splitlap.records.formats.xlsx_overlays import Overlays, sheet_parts
-from splitlap.records.ratings import ROW_WEIGHTS, UNCLEAR, Rating, marks
+from splitlap.records.layouts import names_a_document
+from splitlap.records.ratings import ROW_WEIGHTS, UNCLEAR, Rating, marks, may_rate_a_note
 
 THEME = ("lt1", "dk1", "lt2", "dk2", *(f"accent{number}" for number in range(1, 7)))
 CONDITIONAL = (
@@ -94,12 +95,14 @@ def _with_unseen_marks(
 ) -> dict[int, Unusable]:
     """A rating that cannot be seen is not taken for none."""
     stored = {at: x.value for at, x in sheet._cells.items() if x.data_type != "e"}
-    held = {}
+    names = {column: field_name(str(x)) for (row, column), x in stored.items() if row == header}
+    held, has_chats = {}, names_a_document({*names.values()} - {"text"})
     for (row, column), value in (
         stored | {coordinate_to_tuple(x): 0.5 for x in uncomputed}
     ).items():
         if value is not None and row in body and not body[row].get(column):
-            name = field_name(str(stored.get((header, column))))
+            if not (may_rate_a_note(name := names.get(column, ""), value) or has_chats):
+                continue
             is_weight = name in ROW_WEIGHTS and value != 1
             if is_weight or any(x.rating is not Rating.PLAIN for x in marks({name: value})):
                 where = f"column {get_column_letter(column)} is hidden or has no stored result"

@@ -22,6 +22,9 @@ BARE_COMMA = re.compile(r',(?!\W?\s|\d{3}(?:,\d{3}){0,3}(?:\.\d\d)?")')
 # All but what a reader may add or drop when it sets a row on one line.
 KEPT = re.compile(r"[^\s\0-\x1f;>\-\u2010\u2011\ue000-\uf8ff]")
 
+# Of JSON that is cut short, or stands in a note. Before a small letter it may be part of a path.
+ESCAPE = re.compile(r"\\{1,4}(?:u([0-9a-fA-F]{4})|[nrt](?![a-z]))")
+
 
 class Cell(NamedTuple):
     """A filled cell, or one paragraph of it."""
@@ -44,7 +47,8 @@ class Row(NamedTuple):
 
 class Layout:
     def __init__(self, text: str, tables: Sequence[Table] = (), previous: str = "") -> None:
-        self.text, self.previous = text, previous  # the message that it may answer
+        self.written, self.previous = text, previous  # the message that it may answer
+        self.text = text = ESCAPE.sub(_unescaped, text) if "\\" in text else text
         self.cuts: set[int] = set()  # the spaces that may be inside a word
         self.fields: list[tuple[str, Cell]] = []  # each after a label that is not in the text
         self._seams: set[int] = set()  # those that stand for the end of a cell's paragraph
@@ -145,6 +149,14 @@ class Layout:
         self._seams.update(part.end for part in parts[:-1] if text[part.end] in " \n")
         start, end = parts[0].start, parts[-1].end
         return Cell(start, end, text[start:end].replace("\n", " "), tuple(parts))
+
+
+def _unescaped(escape: re.Match[str]) -> str:
+    """Keeps its length. Soft hyphens part no word."""
+    if not escape[1]:
+        return "\n".rjust(len(escape[0]))
+    sign = chr(int(escape[1], 16))
+    return sign.ljust(len(escape[0]), "\xad") if sign.isalpha() else " " * len(escape[0])
 
 
 def typed_rows(text: str, start: int, end: int) -> Iterator[Row]:

@@ -59,7 +59,7 @@ class Pseudonymiser:
         """Spares closed sets of answers. Returns what to report of a chat, by its digest."""
 
         def study(some: Texts) -> None:
-            self._tag(some())
+            self._tag(Layout(text).text for text in some())
             self._settle(uncommon_words(some()))
 
         listed = self._listed.keys() | self._known.seldom
@@ -110,17 +110,19 @@ class Pseudonymiser:
         each = zip(texts, spans, strict=True)
         self.words = sorted({text[x.start : x.end] for text, found in each for x in found})
 
-        def pieces(text: str, own: Sequence[tuple[int, int]], found: list[Span]) -> Iterator[str]:
-            ends = [span.end for span in found]
+        def pieces(
+            read: Layout, own: Sequence[tuple[int, int]], found: list[Span]
+        ) -> Iterator[str]:
+            text, written, ends = read.text, read.written, [span.end for span in found]
             for done, end in own:
                 for span in found[bisect_right(ends, done) : bisect_left(found, (end,))]:
                     span = span._replace(start=max(done, span.start), end=min(end, span.end))
                     self.replaced[span.kind.value, text[span.start : span.end]] += 1
-                    yield text[done : span.start] + surrogates.of(text, span)
+                    yield written[done : span.start] + surrogates.of(text, span)
                     done = span.end
-                yield text[done:end]
+                yield written[done:end]
 
-        return ["".join(pieces(*each)) for each in zip(texts, shown, spans, strict=True)]
+        return ["".join(pieces(*each)) for each in zip(layouts, shown, spans, strict=True)]
 
 
 def known_names(lines: Iterable[str]) -> Known:
