@@ -12,7 +12,7 @@ pythia-14m had 160 versions of 19 trips at 1.2e-3, and pythia-70m 48 of 16 at 1.
 
 | rule | within K | bound | pythia-14m | pythia-70m |
 |---|---|---|---|---|
-| 0.5.0: 0.37 at once, and the rest over about 30 steps | no | 4.1 | 0.2683 |  |
+| 0.5.0: 0.37 at once, and the rest over about 30 steps | no | 4.1 | 0.2683 | 0.1266 |
 | 0.37 at once, and the rest over 7 steps in a falling ramp, with no momentum | yes | 2.5 | 0.2717 | 0.1127 |
 | The whole step at once | yes | 1.7 | 0.2717 | |
 | 0.65 of the rate, and of the damping | yes | 1.7 to 2.6 | 0.2667 | 0.1248 |
@@ -29,6 +29,6 @@ So nothing is deferred. The share follows each version's own mean lag, so a vers
 
 ## What it costs
 
-Nothing in pace, and 1.3 points of the smaller model's gain. A short job no longer ends with its last 20 versions' steps still owed.
+Nothing in pace, and 1.3 points of the smaller model's gain. The larger one gains 1.0 more. A short job no longer ends with its last 20 versions' steps still owed.
 
 **Not measured: phi-1_5, and any long job.** phi-1_5 at rank 128 swung at a bound of 1.7 and did not at 4.1. Whether it does at 2.5 is the first thing to run. The scale models behind the main job's projection had the deferred step.
