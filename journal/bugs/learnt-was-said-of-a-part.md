@@ -9,3 +9,5 @@
 **Tests.** `test_vouching.py`, with a seeded property over folders and rereads, and `test_answers.py`.
 
 **Cost.** More offices are named. Noisy labels end as "stuck", and no longer as "learnt".
+
+The first fix missed rows that a reader skips, as for an unclear rating: its independent test found an office "learnt" with 8 of 12 fees held back. What is skipped in a file of chats now counts as left out, and a vouched file that cannot be read counts as one.

@@ -216,6 +216,26 @@ def test_a_lost_snapshot_is_made_again_as_the_release_before_split_it(tmp_path):
     assert again.text.digest == old.digest
 
 
+@pytest.mark.parametrize(
+    ("name", "line", "left_out"),
+    [
+        ("a.jsonl", '{"prompt": "Hours?", "completion": "Nine", "rating": 5}', 1),
+        ("a.jsonl", '{"prompt": "Hours?", "comp', 1),
+        ("a.jsonl", '{"prompt": "Hours?", "completion": "Nine <|endoftext|> sharp"}', 1),
+        ("a.jsonl", '{"prompt": "Hours?", "completion": "Nine", "do_not_train": true}', 0),
+        ("b.vouched.xlsx", "damaged", 1),
+        ("notes.docx", "damaged", 0),
+    ],
+)
+def test_a_row_that_cannot_be_read_is_not_judged(office, name, line, left_out):
+    office.data.mkdir()
+    (office.data / "a.jsonl").write_text(office._row(FEE))
+    with (office.data / name).open("a") as file:
+        file.write(line + "\n")
+    own = office.read({}).standing()
+    assert (own.right, own.not_judged.left_out, own.chats) == (1, left_out, 1 + left_out)
+
+
 def test_a_wrong_answer_counts_though_it_is_held_out(office):
     held = {*range(len(GRID))} - office.read({"a.jsonl": GRID}).repeated()
     own = office.standing(held)

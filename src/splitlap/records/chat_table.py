@@ -18,6 +18,7 @@ from splitlap.protocol.marks import Census
 from splitlap.records.batches import ID_BITS, IGNORED_LABEL, Snapshot
 from splitlap.records.fixed_text import Scored
 from splitlap.records.packing import FEWEST_MICRO_BATCHES, GOES_ON, OPENS, Indices
+from splitlap.records.roll import MISSING
 from splitlap.records.snapshot_file import Manifest, shuffled
 from splitlap.records.tokenising import NO_LOSS, Tokens
 
@@ -64,6 +65,9 @@ class ChatTable:
         self.is_judged = ~np.isin(self.documents, roll.replaced)
         rated = set(np.setdiff1d(spans[:, 0], self.documents).tolist())  # an old roll has them too
         self.roll = [documents for documents in roll.chats if not rated.issuperset(documents)]
+        report = manifest.report  # in which a file that is excluded later has nothing skipped
+        unread = (count for file, count in report.unread_chats.items() if file in report.skipped)
+        self.roll += [(MISSING,)] * sum(unread)
 
     def __len__(self) -> int:
         return len(self._starts)

@@ -86,6 +86,7 @@ class Report(msgspec.Struct):
     lacks_record: bool = False  # of what it taught the starting model
     vouched: dict[str, int] = field(default_factory=dict)  # chats, by file
     lone: dict[str, int] = field(default_factory=dict)  # likewise, the short ones that are not
+    unread_chats: dict[str, int] = field(default_factory=dict)  # rows that a reader skipped
     altered: dict[str, Skipped] = field(default_factory=dict)  # those with a replaced word
 
     @property

@@ -40,7 +40,9 @@ from splitlap.records.doubtful import AllDoubtful, Doubtful
 from splitlap.records.edited_chats import Answer, EditedChats, answers
 from splitlap.records.exchanges import BadAnswers, phrases
 from splitlap.records.families import Families, digest_of
-from splitlap.records.folder import Placed
+from splitlap.records.folder import NO_TEXT, Placed
+from splitlap.records.formats.found import CHECK
+from splitlap.records.layouts import BAD_ANSWER, MARKED_OFF, NO_ANSWER
 from splitlap.records.lines import Line, digests_of, lines_of, split_lines
 from splitlap.records.old_lines import OldLines
 from splitlap.records.packing import FEWEST_MICRO_BATCHES
@@ -53,7 +55,7 @@ from splitlap.records.rewrapping import Wrappings, wrapping_of
 from splitlap.records.skipped_rows import SkippedRows
 from splitlap.records.snapshot_file import Recipe
 from splitlap.records.stray_lines import StrayLines
-from splitlap.records.vouching import Replaced, Rows, where_replaced
+from splitlap.records.vouching import VOUCHED_NAME, Replaced, Rows, where_replaced
 from splitlap.records.withheld import Tested
 from splitlap.text import printable
 
@@ -64,6 +66,7 @@ NOT_ENGLISH = (
 RATED_ELSEWHERE = (
     "has an answer that other feedback rates as bad, and so is not learnt as a right one"
 )
+UNWANTED = BAD_ANSWER, MARKED_OFF, NO_ANSWER, NO_TEXT  # reasons to skip a row that hide no answer
 BYTES_A_TOKEN = 4  # of original text, roughly
 MOST_FOREIGN = 1 / 3  # of a document's prose; beyond it, what is left is likely foreign too
 
@@ -179,7 +182,7 @@ class Segment:
         self._on_progress = on_progress
         self.replaced: Counter[tuple[str, str]] = Counter()  # by kind and original
         self.altered: dict[str, list[str]] = {}  # by place: the words replaced in a plain chat
-        self._rows = Rows()
+        self._rows, self._screened = Rows(), Counter[str]()  # by file: those that it skipped
         self.held: dict[str, set[bytes]] = {}  # by file: the digests of its documents and pieces
         self._tables: dict[bytes, list[Stored]] = {}  # those of each copy of a document
         self._doubtful = Doubtful(privacy.skip_doubtful)
@@ -210,6 +213,7 @@ class Segment:
         self.searched: list[Entry] = []  # for names that recur
         self.entries: list[Entry] = []
         self._note_rows(tested)
+        self._note_unread_chats()
         self._pick_new(self._repeats(earlier, changes, tested, is_as_listed), changes.known)
         self._doubts = earlier.doubts
         self._keep_doubts(earlier, changes.present)
@@ -232,6 +236,7 @@ class Segment:
             document = screen(document)
         except Unusable as problem:
             self.skip(entry, str(problem))
+            self._screened[file] += 1
             return entry, document
         if isinstance(document, Chat):
             self._rated_bad.add(document)
@@ -272,6 +277,14 @@ class Segment:
             self._report.count_chats(
                 file, sum(x.is_vouched for x in rows), sum(x.digest in lone for x in rows)
             )
+
+    def _note_unread_chats(self) -> None:
+        """Counts what the readers have skipped in files of chats, unless the office wanted that."""
+        for file, reasons in self._report.skipped.items():
+            if file in self.rows or file in self._objected or VOUCHED_NAME.search(file):
+                faults = (x for x in reasons if not (x.endswith(CHECK) or x.startswith(UNWANTED)))
+                if count := sum(reasons[why].count for why in faults) - self._screened[file]:
+                    self._report.unread_chats[file] = count
 
     def _find_struck(self, earlier: Contents, is_rest: bool) -> set[bytes]:
         """Finds the plain answers that are rated bad elsewhere, with their chats.
