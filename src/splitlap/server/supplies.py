@@ -168,10 +168,8 @@ class Supplies:
         watch = self._watch
         jobs = [(x.job, x.commit) for x in watch.other_jobs if x.commit.model == key]
         jobs += [(watch.job, watch.commit)] if key == self.model else []
-        is_own = any(
-            includes(job, peer.name) and not among(watch.roster.removed, inherited(job, commit))
-            for job, commit in jobs
-        )
+        lineages = (inherited(job, commit) for job, commit in jobs if includes(job, peer.name))
+        is_own = any(not names or not among(watch.roster.removed, names) for names in lineages)
         return peer.role != "client" or key == t.DETECTOR or is_own
 
     async def _catalogue(self, layers: int) -> Catalogue:
