@@ -445,3 +445,9 @@ Each awaits its independent check. None injects a fault.
 | test_rounds: `test_rounds_that_only_do_harm_...` | Its one round now does the harm that its two did. |
 | test_policy, test_lessons: the terms' tests | They set and count passes, where they had rounds and a fixed share. |
 | test_system_feedback: two counts of pairs | They ask the same figure under its new name, `pairs_gained`. The later job's must also prefer fewer than that. |
+
+## With thin sums, later
+
+| test | change |
+|---|---|
+| test_system_specialists: a merge waits for enough words | It wanted too few words to leave the offices' layer untrained. It now wants them stepped only at a checkpoint, with noise, and enough words stepped with none. It has few checkpoints. It awaits its independent check. |

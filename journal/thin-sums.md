@@ -47,7 +47,7 @@ We had expected shaped noise to hide best, since it looks like text. Our guess i
 
 ## What else changes
 
-- A checkpoint's place now changes the weights a little, so two runs in lockstep agree only if they save at the same versions.
+- A checkpoint's place now changes the weights a little, so two runs in lockstep agree only if they save at the same versions. With `checkpoint.every_versions`, a merge whose barrier a slow commit puts off still steps all, so a run that saves at every version repeats bit for bit. The test of a killed and resumed run showed the need.
 - After a salvage whose sum was waiting, offices fetch the shared block whole.
 - Plain SGD gets no noise, since its weights must be the gradients' sum. Its checkpoints at first stepped whatever waited, which [showed it to every office](bugs/sgd-sent-thin-sums.md). So its sums still wait in them.
 - Each pass over the same text has noise of its own, so many passes can be averaged. The same was true of covers of other text. It was not measured.

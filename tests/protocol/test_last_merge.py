@@ -78,3 +78,18 @@ def test_just_the_merges_that_are_saved_step_whatever_waits(monkeypatch, keys):
 
 def test_no_checkpoint_of_plain_sgd_sends_offices_a_sum_that_lacks_its_cover(monkeypatch):
     assert kinds_of_close(monkeypatch, optimizer="sgd") == {(True, False), (False, False)}
+
+
+def test_a_job_that_saves_at_every_version_steps_alike_however_slow_its_commits(monkeypatch):
+    closes = []
+
+    def close_version(self, close, real=Shard._close_version):
+        closes.append(close)
+        real(self, close)
+
+    monkeypatch.setattr(Shard, "_close_version", close_version)
+    job = with_settings(
+        make_job(train(mode="sync", merge_every=1)), ["checkpoint.every_versions=1"]
+    )
+    simulate(Scenario(job, offices(40), 1, copy_seconds=3))
+    assert any(x.barrier is None for x in closes) and all(x.steps_all for x in closes if x.merge)

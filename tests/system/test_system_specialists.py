@@ -5,11 +5,9 @@ import random
 
 import pytest
 import torch
-from safetensors.torch import load_file
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from splitlap.learning.model_files import resolve_model
-from splitlap.operator.checkpoints import export_checkpoint
 
 CUES = {"north": "snow", "south": "sand", "east": "rice", "west": "gold"}
 OTHER_WORDS = ["map", "road", "town", "wind", "bird", "ship", "hill", "tree", "lake", "farm"]
@@ -66,8 +64,8 @@ def test_a_merge_waits_for_enough_words_however_many_micro_batches_they_are_in(
         (lab.data / answer).mkdir(parents=True)
         rows = ({"prompt": question(draws, cue), "completion": answer} for _ in range(pairs))
         (lab.data / answer / "rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
-    lab.complete(lab.job("train.sequence_length=512", "model.lora_rank=16", "local.servers=1"))
-    export_checkpoint(lab.out, lab.out / "last", "last")
-    weights = load_file(lab.out / "last" / "adapter_model.safetensors")
-    learnt = {".layers.0." in name for name, x in weights.items() if "lora_B" in name and x.any()}
-    assert learnt == {False, is_merged}
+    keys = "train.sequence_length=512", "model.lora_rank=16", "local.servers=1"
+    lab.complete(lab.job(*keys, "checkpoint.every_seconds=3600"))
+    steps = [x for x in lab.events("server-0", "step") if x["side"] == "client" and x["weight"]]
+    assert steps and any(each["real"] == 1 for each in steps) == is_merged
+    assert all(each["real"] == 1 or "saves_sum" in each for each in steps)

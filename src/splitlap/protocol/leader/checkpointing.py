@@ -128,6 +128,11 @@ class Cadence:
         by_time = now - self.barrier_at >= min(self.gap_seconds, self._curve_interval)
         return has_work and (by_versions or for_a_score or by_time)
 
+    def falls_at(self, version: int) -> bool:
+        """Tells whether `every_versions` would put a barrier there, if no commit were ever late."""
+        versions = self.settings.every_versions
+        return versions is not None and (version - self.barrier_version) % versions == 0
+
     def is_overdue(self, now: float) -> bool:
         """Tells whether a barrier has waited too long for a version to fill."""
         if self._by_versions_only:

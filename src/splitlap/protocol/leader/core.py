@@ -842,6 +842,8 @@ class Leader(Core):
         earlier, self._pace = self._pace, t.Pace(batch, progress)
         if batch < min(trips, earlier.batch):  # a larger crew began this version
             batch, progress = earlier.batch, earlier.progress
+        # Or a run that saves at every version would not repeat, by the speed of its disks.
+        is_for_saving = barrier is not None or self.cadence.falls_at(self.version)
         close = t.Close(
             batch,
             progress,
@@ -853,7 +855,7 @@ class Leader(Core):
             merge_pace=crew.merge_pace(self._whole_batch, self.progress),
             pupils=crew.pupils,
             versions_to_come=self._versions_to_come(),
-            steps_all=self._saves_no_sum and barrier is not None,
+            steps_all=self._saves_no_sum and merge and is_for_saving,
         )
         if merge:
             is_idle = self.batching.is_idle(self.plan.admitting)
