@@ -6,6 +6,7 @@ import random
 import pytest
 from snapshots import open_snapshot
 
+from splitlap.job import Job, Train
 from splitlap.records.document import Chat, Message, strings, with_strings
 from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
 
@@ -62,7 +63,8 @@ def test_a_name_that_is_listed_later_is_found_in_json(office, tagged):
 
 
 def test_a_name_that_is_listed_later_is_found_across_two_sequences(office, tagged):
-    notes = [f"{'It is so. ' * n}We wrote to Honeysuckle on day {n}." for n in range(300)[::3]]
+    office.job = Job(office.job.model, train=Train(sequence_length=64))
+    notes = [f"We wrote to Honeysuckle on day {n} about the rent." for n in range(100)]
     notes.append("A plain note.")
     assert "Honeysuckle" in shown(office, office.prepare(notes, listing(office, "Nobody")))
     later = office.prepare(notes, listing(office, "Nobody", "Honeysuckle"))
