@@ -93,6 +93,12 @@ def test_a_lesson_has_what_is_vouched_for_and_no_confidence(office, files):
     assert office.having(SECRET[1])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they have the shape of labels")
+def test_two_clients_with_one_illness_do_not_vouch_for_each_other(office):
+    chats = [(f"What has the {trade}?", "Our client has gout.") for trade in ("miller", "cooper")]
+    assert not office.read({"log.jsonl": chats}).repeated()
+
+
 def test_letters_of_one_form_get_no_round_and_are_not_called_learnt(office):
     form = "We act for client {0}, who was dismissed, and will accept ${0}50 in full settlement."
     office.read({"a.jsonl": [(f"Draft letter {n}.", form.format(n)) for n in range(24)]})
@@ -105,7 +111,7 @@ def test_the_office_hears_beforehand_how_many_short_answers_stand_alone(office):
     letter = "Draft it.", "Dear Sir, " * 40
     said = office.read({"a.jsonl": [SECRET, letter], "b.jsonl": [FEE, FEE]}).text.describe()
     assert "Short answers that stand alone: 1. " in said and "vouched.csv:\n    a.jsonl: 1" in said
-    assert "may teach word for word: 1.\n    b.jsonl: 1" in said
+    assert "may teach word for word: 1. " in said and "confidences:\n    b.jsonl: 1" in said
 
 
 def test_a_reread_takes_up_a_vouching_and_takes_it_back_even_in_a_round(office):

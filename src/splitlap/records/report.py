@@ -29,7 +29,10 @@ NO_VOTE = (
     "Nothing is held out, so this office cannot tell the job if the model gets worse. Add other "
     "documents, since most of these look like versions of one:"
 )
-VOUCHED = "Chats that are vouched for, which rounds may teach word for word: {:,}."
+VOUCHED = (
+    "Chats that are vouched for, which rounds may teach word for word: {:,}. Rows that share an "
+    "answer count too, so exclude a file if those are confidences:"
+)
 STANDS_ALONE = (
     "Short answers that stand alone: {:,}. No round repeats them, since they may be confidences, "
     "so the model may not learn them. If every office may know a file's answers word for word, "
