@@ -8,6 +8,7 @@
 |---|---|
 | Wait for every lease holder, and no more | A dead process's lease lasts 6 s, so every crash would stop the tier that long. It took under 1 s. |
 | **And knock at the door of each that is missing** | A dead process refuses at once, which is better evidence than 0.35 s of silence, and quicker. A paused or distant one does not refuse, and is awaited. |
+| Let a refusal end a save's wait for a second site too | The first version did. The independent test of this fix put the other site's only server behind a firewall that refuses calls. It dialled out and stored every ordinary checkpoint, but not a salvage of 433 steps. That wait now goes by the lease alone. |
 | Believe a refusal after an orderly end too | A firewall may refuse only the leader's calls. That server would then miss every regrouping that was made for it. |
 | Keep the links across a regrouping | It does not help when the leader changes, which is the case that loses data. Not built. |
 | Begin a generation only from a commit | It removes the hand-on from memory, at about 45 s for each join of a large job, and a salvage would still need the wait. Not built. |
@@ -20,6 +21,6 @@
 
 **Found on the way.** A new leader had timed no save, so it held a newcomer's download to 5 s, whatever the checkpoint's size. With 1.2 GB at a gigabit, a sound server sat out until the next save. It now goes by the size until it has a time.
 
-**Cost.** A regrouping lasts until the farthest server has dialled. A leader that is cut from its peers but has the registry stands down after 6 s of gathering, where it took 1 s. A server that is paused just as a regrouping begins costs it up to 6 s.
+**Cost.** A regrouping lasts until the farthest server has dialled. A leader that is cut from its peers but has the registry stands down after 6 s of gathering, where it took 1 s. A server that is paused just as a regrouping begins costs it up to 6 s, and so does the crash of a site's last server.
 
 **Measured,** once, with five real servers at two sites 300 ms apart, and three members of etcd, one of them at the second site. The leader and a distant follower each got SIGTERM and SIGKILL, and each returned. The eight regroupings had every live server, and none rolled back. From a generation's end to the next one's start took 5 to 6 s, and 9 s after the leader's death. All ran on three cores.

@@ -91,6 +91,7 @@ class Machine:
     disk_busy_until: float = 0
     registry_lost_until: float = 0
     sending_until: float = 0
+    refuses_calls: bool = False  # as behind a firewall. It can dial out
 
     @property
     def is_awake(self) -> bool:

@@ -248,8 +248,9 @@ class Server:
             near.send(join)
 
     def _knock(self, server: str) -> None:
-        is_dead = not self.tier.machines[server].process.alive
-        if is_dead and not self.network.seconds_cut((self.name, server)):
+        machine = self.tier.machines[server]
+        is_shut = machine.refuses_calls or not machine.process.alive
+        if is_shut and not self.network.seconds_cut((self.name, server)):
             self.rules.found_shut(server)
             self.poller.soon()
 
@@ -341,8 +342,9 @@ class Server:
         self.tier.reached(self.tier.generation, step)
 
     def _reaches(self, server: str) -> bool:
-        alive = self.tier.machines[server].process.alive
-        return alive and not self.network.seconds_cut((self.name, server))
+        machine = self.tier.machines[server]
+        is_open = machine.process.alive and not machine.refuses_calls
+        return is_open and not self.network.seconds_cut((self.name, server))
 
     # Checkpoints.
 

@@ -52,6 +52,24 @@ def test_a_salvage_is_saved_at_both_sites(delay, rank):
     assert (world.tier.generation.number, len(members(world))) == (2, 4)
 
 
+def test_a_salvage_waits_for_a_site_whose_server_only_dials_out():
+    world = at_sites("aaaab", 0.15)
+    world.tier.machines["server-4"].refuses_calls = True
+    assert "server-4" not in members(with_unsaved_work(world))
+    number = world.referee.newest.record.number + 1
+    world.tier.crash(members(world)[1], 100)
+    while number not in world.referee.committed:
+        world.clock.step()
+    assert (number, 2) in world.tier.machines["server-4"].disk and not world.tier.rollbacks
+
+
+def test_a_salvage_outlasts_the_wait_for_a_site_that_has_died():
+    world = with_unsaved_work(at_sites("aaaab", 0))
+    world.tier.crash("server-4", 100)
+    assert times(run(world, world.clock.now + 8), "commit", salvaged=True)
+    assert not world.tier.rollbacks
+
+
 def test_a_save_waits_for_the_other_sites_server_while_that_dials_again():
     world = at_sites("aaaab", 0.15)
     for moment in 10, 20:

@@ -122,7 +122,7 @@ class Failover(Core):
         self._offers: dict[str, f.Offer | f.Veto | None] = {}
         self._uncopied: f.Offer | None = None  # a salvage whose copies all are waiting for
         self._given_up: tuple[int, str] | None = None  # the last one that got none in time
-        self._led_since = now
+        self._copying_since = now
         self._stalls = Stalls(name, now)
         self._parting_since = inf  # a member is to go
         self._joining_since = inf
@@ -223,7 +223,7 @@ class Failover(Core):
 
     def turned_away(self, reason: str, now: float) -> None:
         """Ends the try at following a leader that refuses connections, and may free its lease."""
-        self.muster.give_up([self._followed])
+        self.muster.shut.add(self._followed)
         if self.phase == "following" and self._followed == self._lost_leader:
             self._lost_leader = ""  # only once, in case it was a firewall's doing
             self.emit(f.Release(self._followed))
@@ -300,7 +300,7 @@ class Failover(Core):
 
     def found_shut(self, server: str) -> None:
         if server not in self.lineup.linked:
-            self.muster.give_up([server])
+            self.muster.shut.add(server)
 
     def could_not_fetch(self, unreached: Collection[str], now: float) -> None:
         """A leader that lacks the newest checkpoint, and can dial no follower, makes way."""
@@ -328,7 +328,7 @@ class Failover(Core):
         if self.phase == "leading":
             self._began_upgraded, self._began_current = upgraded, current
             self.leader, self._stalls = leader, Stalls(self.name, now)
-            self._steer_at = self._accompanied_at = self._led_since = now
+            self._steer_at = self._accompanied_at = self._copying_since = now
             leader.cadence.expect(self._save_seconds)
 
     def replicate(self, checkpoint: int, now: float) -> None:
@@ -416,8 +416,12 @@ class Failover(Core):
         return {self.name, *self.lineup.linked}
 
     @property
+    def _may_come(self) -> set[str]:
+        return self.muster.may_come(self.view, self._together, self.now)
+
+    @property
     def _coming(self) -> set[str]:
-        return self.muster.coming(self.view, self._together, self.now)
+        return self._may_come - self.muster.shut
 
     @property
     def _is_leaving(self) -> bool:
@@ -526,7 +530,8 @@ class Failover(Core):
 
     def _gather(self) -> None:
         missing = set(self.view.servers) - self._together
-        awaited = self.muster.not_given_up(missing, self.now) if self._is_cold else self._coming
+        awaited = self.muster.not_given_up(missing, self.now) if self._is_cold else self._may_come
+        awaited -= self.muster.shut
         outnumbered = 2 * len(self._together) < len(self.muster.able(self.view) | self._together)
         if (awaited or outnumbered) and self.now < self._gather_until:
             return
@@ -534,7 +539,7 @@ class Failover(Core):
             self._stand_down("most servers are up but cannot reach this one")
             return
         self.lineup.note_missed(self._newcomers & awaited, self.now)
-        self.muster.give_up(missing)
+        self.muster.missing_since(missing, min(self.now, self._gather_until - f.SILENCE_SECONDS))
         self.phase, self._newcomers = "preparing", set()
         self.emit(f.Prepare())
 
@@ -545,7 +550,7 @@ class Failover(Core):
         """
         self._knock_at = self.now + f.HEARTBEAT_SECONDS
         if self.phase != "gathering":  # which has one deadline for all
-            self.muster.missing_since(self._coming, self.now)
+            self.muster.missing_since(self._may_come, self.now)
         if self.phase != "gathering" or not (self._is_cold or self._was_orderly):
             for server in sorted(self._coming):
                 self.emit(f.Knock(server))
@@ -592,7 +597,9 @@ class Failover(Core):
     def _watch_salvage(self, offer: f.Offer) -> None:
         """Waits for its copies as long as its work took, which is what a rollback costs."""
         patience = max(SALVAGE_SECONDS + SALVAGE_SAVES * self._save_seconds, offer.unsaved_seconds)
-        if self._is_short or self.now > self._led_since + patience:
+        if self.replication.awaits_link:  # which has a deadline of its own
+            self._copying_since = self.now
+        if self._is_short or self.now > self._copying_since + patience:
             self._given_up = offer.version, offer.digest
             self.end("the survivors' work could not be saved in time", self.now)
 
@@ -612,8 +619,10 @@ class Failover(Core):
         copies, sites = self.replication, self.view.sites
         ranks = groupby(sorted(self._together, key=preference), preference)
         servers = [x for _, equals in ranks for x in spread(equals, sites, copies.checkpoint or 0)]
-        roster_size = len(self.view.servers)
-        for server in copies.whom_to_ask(servers, self._coming, roster_size, sites, self.now):
+        unlinked = self._may_come, self.muster.shut
+        for server in copies.whom_to_ask(
+            servers, *unlinked, len(self.view.servers), sites, self.now
+        ):
             self.emit(f.AskToStore(server))
 
     def _steer(self, leader: Leader) -> None:

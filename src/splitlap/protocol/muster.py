@@ -4,11 +4,13 @@ Every generation's end closes all links, and a distant server needs seconds to d
 missing link shows nothing. A server is given up only when
 
 - it has no lease in the registry, and could have had one;
-- its door refuses connections, so its process is gone;
 - it has left, or has yet to load the model; or
 - it has stayed away for the silence that counts as a death.
 
-It then stays given up until it is heard of. See journal/waiting-for-live-servers.md.
+It then stays given up until it is heard of. One whose door refuses calls has most likely died, so
+no gathering waits for it. But a firewall does the same, so a save that needs its site still does.
+
+See journal/waiting-for-live-servers.md.
 """
 
 from collections.abc import Collection, Iterable
@@ -21,6 +23,7 @@ from splitlap.protocol.outage import has_registry
 class Muster:
     def __init__(self) -> None:
         self.loading: set[str] = set()
+        self.shut: set[str] = set()
         self._until: dict[str, float] = {}
         self._blind_at = -inf  # when this server last lacked the registry
 
@@ -31,6 +34,7 @@ class Muster:
     def arrived(self, server: str) -> None:
         self._until.pop(server, None)
         self.loading.discard(server)
+        self.shut.discard(server)
 
     def missing_since(self, servers: Iterable[str], at: float) -> None:
         for server in servers:
@@ -42,6 +46,7 @@ class Muster:
     def forget(self) -> None:
         """For a follower, which does not see who comes and goes."""
         self._until.clear()
+        self.shut.clear()
 
     def not_given_up(self, servers: Iterable[str], now: float) -> set[str]:
         return {server for server in servers if now < self._until.get(server, inf)}
@@ -50,7 +55,8 @@ class Muster:
         """Returns those that hold a lease, and could dial a leader."""
         return {*view.alive} - self.loading
 
-    def coming(self, view: View, here: Collection[str], now: float) -> set[str]:
+    def may_come(self, view: View, here: Collection[str], now: float) -> set[str]:
+        """Returns those that are not given up, even if their doors are shut."""
         # After an outage, each server renews its lease at its own time.
         may_be_up = {*view.servers} if now - self._blind_at < SILENCE_SECONDS else self.able(view)
         return self.not_given_up(may_be_up.intersection(view.servers).difference(here), now)

@@ -61,6 +61,7 @@ class Replication:
         self.holders: list[str] = []
         self.stuck_since = inf  # with no way to get enough copies
         self._needed = COPIES
+        self.awaits_link = False  # of a server that could be the second site
         self._awaits_site = False
         self._last_holders: list[str] = []
         self._began_at = self._polled_at = 0.0
@@ -76,7 +77,7 @@ class Replication:
         self._last_holders = self.holders if self.is_done else []
         self._unreliable |= self._asked_at.keys() | self._problems.keys()
         self.checkpoint, self.holders, self.stuck_since = None, [], inf
-        self._asked_at, self._problems = {}, {}
+        self._asked_at, self._problems, self.awaits_link = {}, {}, False
 
     def stored(self, server: str, checkpoint: int, problem: str, now: float) -> None:
         if checkpoint != self.checkpoint or server not in self._asked_at:
@@ -105,23 +106,28 @@ class Replication:
     def whom_to_ask(
         self,
         servers: list[str],
-        coming: Iterable[str],
+        coming: Collection[str],
+        shut: Collection[str],
         roster_size: int,
         sites: Mapping[str, str],
         now: float,
     ) -> list[str]:
-        """Picks who is to store a copy now, of all linked `servers`, the best first."""
+        """Picks who is to store a copy now, of all linked `servers`, the best first.
+
+        Those that are `coming` have no link yet. Of them, the `shut` count only for their sites.
+        """
         self._needed = min(COPIES, roster_size)
         if (paused := now - self._polled_at) > RETRY_SECONDS:  # which is no disk's fault
             self._asked_at = {server: at + paused for server, at in self._asked_at.items()}
         self._polled_at = now
         others = [server for server in servers if server not in self.holders]
         hopeful = [server for server in others if server not in self._problems]
-        hopeful += [server for server in coming if server not in self.holders]
-        is_stuck = len(self.holders) + len(hopeful) < self._needed
+        unlinked = {*coming}.difference(self.holders)
+        is_stuck = len(self.holders) + len(hopeful) + len(unlinked.difference(shut)) < self._needed
         self.stuck_since = min(self.stuck_since, now) if is_stuck else inf
         is_early = now - self._began_at < SECOND_SITE_SECONDS
-        self._awaits_site = is_early and bool(elsewhere(hopeful, self.holders, sites))
+        self.awaits_link = is_early and bool(elsewhere(unlinked, self.holders, sites))
+        self._awaits_site = is_early and bool(elsewhere([*hopeful, *unlinked], self.holders, sites))
         awaited = [server for server, at in self._asked_at.items() if now - at < self._patience]
         free = [
             server
