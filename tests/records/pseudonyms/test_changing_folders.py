@@ -147,8 +147,14 @@ def test_a_move_into_an_excluded_folder_that_cannot_be_listed_withdraws(site, mo
             raise PermissionError
         return real(path)
 
+    def stat(path, real=os.stat, **more):
+        if "SEALED/" in str(path):
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return real(path, **more)
+
     (site.data / "SEALED").mkdir()
     monkeypatch.setattr(os, "scandir", scandir)
+    monkeypatch.setattr(os, "stat", stat)
     monkeypatch.setattr(os, "access", lambda path, *_: not str(path).endswith("SEALED"))
     site.open(privacy := Privacy(keep_names=True, exclude=("SEALED",)))
     (site.data / "local/0.txt").rename(site.data / "SEALED/0.txt")
@@ -161,6 +167,8 @@ def test_another_folder_takes_the_place_of_a_whole_share(site, monkeypatch):
     monkeypatch.setattr(os.path, "ismount", lambda path: str(path) == str(whole))
     site.open(KEEP_NAMES)
     site.data = whole / "local"
+    with pytest.raises(UserError, match="another folder"):
+        site.open(KEEP_NAMES)
     assert site.taught(site.open(KEEP_NAMES, reread="changes")) == Counter(LOCAL)
 
 
