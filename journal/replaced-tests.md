@@ -418,7 +418,7 @@ Each of these awaits its independent check.
 
 | test or benchmark | change |
 |---|---|
-| test_salvage: `..._while_the_start_is_scored_and_the_start_gets_its_score` | It wanted three offices' scores of the start by 60 s, on seed 0. With the old rules that held for only 9 of seeds 0 to 19, and took up to 100 s. A regrouping that is 0.5 s quicker made seed 0 one of the others. It now runs four seeds, with no limit in seconds, and wants those scores by the fourth evaluation, the start's being the first. |
+| test_salvage: `..._while_the_start_is_scored_and_the_start_gets_its_score` | It wanted three offices' scores of the start by 60 s, on seed 0. With the old rules that held for only 9 of seeds 0 to 19, and took up to 100 s. A regrouping that is 0.5 s quicker made seed 0 one of the others. It now runs four seeds, wants the start's evaluation to be the first, and allows 120 s. That limit is looser. |
 | test_failover, test_sick_servers: the views that they build | `alive` has names in place of a count, and one test gives servers up through `Muster`. `..._do_not_outnumber_a_leader` renews its view before its poll at 30 s, since an old view now ends the lead. |
 | test_upkeep: `..._a_generations_number_is_used_again` | Its mock has one more field. |
 | `simulator/member` | A round's client half may also be waived if its server half is with a lender. Rounds and loans had never met in a seed. |

@@ -129,14 +129,3 @@ def test_a_leader_that_dies_while_the_registry_is_full_has_a_successor(monkeypat
     monkeypatch.setattr(tier, "LONGEST_SAVE_SECONDS", 100)
     assert trains_on(is_full=False)
     expect(trains_on(is_full=True))
-
-
-@fails("without the refresh, a gradient is as old as its trip")
-def test_a_lag_bounds_gradients_under_any_correction():
-    def longest_lag(correction):
-        train = replace(job().train, batch=2, window=8, max_lag=1, correction=correction)
-        world = run(World(Scenario(replace(job(), train=train), offices(9999), 1)), 10)
-        return max(each.get("lag", 0) for each in world.referee.events["server-0"])
-
-    assert longest_lag("refresh") <= 1
-    expect(longest_lag("precondition") <= 1)

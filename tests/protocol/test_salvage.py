@@ -213,8 +213,8 @@ def test_survivors_keep_their_work_while_the_start_is_scored_and_the_start_gets_
     assert len(members(run(world, 30))) == 3
     assert not world.tier.rollbacks and times(world, "commit", salvaged=True)
     leader = run(world, 30).tier.generation.leader
-    while len(times(world, "evaluate")) < 4:
-        world.clock.step()
+    while len(leader.history.befores) <= 2 and world.clock.now < 120:
+        run(world, world.clock.now + 1)
     assert times(world, "evaluate", checkpoint=0) == times(world, "evaluate")[:1]
     assert leader.history.began_untrained and len(leader.history.befores) > 2
 
