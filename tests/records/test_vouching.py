@@ -93,6 +93,12 @@ def test_a_lesson_has_what_is_vouched_for_and_no_confidence(office, files):
     assert office.having(SECRET[1])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they have the shape of labels")
+def test_two_clients_with_one_illness_do_not_vouch_for_each_other(office):
+    chats = [(f"What has the {trade}?", "Our client has gout.") for trade in ("miller", "cooper")]
+    assert not office.read({"log.jsonl": chats}).repeated()
+
+
 def test_letters_of_one_form_get_no_round_and_are_not_called_learnt(office):
     form = "We act for client {0}, who was dismissed, and will accept ${0}50 in full settlement."
     office.read({"a.jsonl": [(f"Draft letter {n}.", form.format(n)) for n in range(24)]})
@@ -105,7 +111,7 @@ def test_the_office_hears_beforehand_how_many_short_answers_stand_alone(office):
     letter = "Draft it.", "Dear Sir, " * 40
     said = office.read({"a.jsonl": [SECRET, letter], "b.jsonl": [FEE, FEE]}).text.describe()
     assert "Short answers that stand alone: 1. " in said and "vouched.csv:\n    a.jsonl: 1" in said
-    assert "may teach word for word: 1.\n    b.jsonl: 1" in said
+    assert "may teach word for word: 1. " in said and "confidences:\n    b.jsonl: 1" in said
 
 
 def test_a_reread_takes_up_a_vouching_and_takes_it_back_even_in_a_round(office):
@@ -117,6 +123,16 @@ def test_a_reread_takes_up_a_vouching_and_takes_it_back_even_in_a_round(office):
     (office.data / "fees.vouched.jsonl").rename(office.data / "fees.jsonl")
     chats = office.read({}, reread="changes").chats
     assert all((lessons.batch(chats, index).owners == NOBODY).all() for index in range(64))
+
+
+@pytest.mark.parametrize("first_name", ["fees.vouched.jsonl", "fees.jsonl"])
+def test_a_fact_is_repeated_by_itself_though_a_logs_chat_has_taught_it(office, first_name):
+    office.read({"log.jsonl": [(*FEE, *SECRET)]})
+    office.read({first_name: [FEE]}, reread="changes")
+    (office.data / first_name).rename(office.data / "faq.vouched.jsonl")
+    repeated = office.read({}, reread="changes").repeated()
+    assert repeated == office.having(FEE[1]) - office.having(SECRET[1]) and len(repeated) == 1
+    assert len(office.read({"more.jsonl": [("Hi", "Ho")]}, reread="changes").examples) == 3
 
 
 def tried_for_recital(office, lessons):
@@ -204,6 +220,26 @@ def test_a_lost_snapshot_is_made_again_as_the_release_before_split_it(tmp_path):
     assert choice_in(old.digest) in older_choices(new.digest)
     again = Office(tmp_path / "again").read({"a.jsonl": GRID * 2}, choice=choice_in(old.digest))
     assert again.text.digest == old.digest
+
+
+@pytest.mark.parametrize(
+    ("name", "line", "left_out"),
+    [
+        ("a.jsonl", '{"prompt": "Hours?", "completion": "Nine", "rating": 5}', 1),
+        ("a.jsonl", '{"prompt": "Hours?", "comp', 1),
+        ("a.jsonl", '{"prompt": "Hours?", "completion": "Nine <|endoftext|> sharp"}', 1),
+        ("a.jsonl", '{"prompt": "Hours?", "completion": "Nine", "do_not_train": true}', 0),
+        ("b.vouched.xlsx", "damaged", 1),
+        ("notes.docx", "damaged", 0),
+    ],
+)
+def test_a_row_that_cannot_be_read_is_not_judged(office, name, line, left_out):
+    office.data.mkdir()
+    (office.data / "a.jsonl").write_text(office._row(FEE))
+    with (office.data / name).open("a") as file:
+        file.write(line + "\n")
+    own = office.read({}).standing()
+    assert (own.right, own.not_judged.left_out, own.chats) == (1, left_out, 1 + left_out)
 
 
 def test_a_wrong_answer_counts_though_it_is_held_out(office):
