@@ -8,6 +8,8 @@
 
 Holding each tensor until a whole look has ended was rejected by reasoning: on a share that takes longer than K versions.
 
+The first version watched one file of each text, and missed a move once that copy had been deleted. Its independent check found that.
+
 **Test.** `test_a_tensors_own_files_are_looked_at_while_the_whole_folder_rests`, `test_a_deletion_has_only_its_own_folder_and_the_closed_ones_listed_again`.
 
 **Cost.** In one run of the case with 100,000 files, the office made 40.1 trips a second before the deletions and 46.7 during them. A few calls of `stat` for each document of each tensor, and one listing at each start. A summed gradient is not traced to its files. A tensor whose file has just gone still waits for one look at every folder.

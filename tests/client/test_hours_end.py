@@ -2,6 +2,7 @@
 
 import asyncio
 from dataclasses import replace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from test_office_client import in_turn, with_servers
@@ -12,6 +13,7 @@ from splitlap.client.hours import Hours
 from splitlap.protocol import messages as m
 from splitlap.records.pseudonyms import detector
 from splitlap.records.pseudonyms.options import PSEUDONYMS
+from splitlap.wire.channel import ChannelClosed
 
 
 def test_the_search_for_names_stops_with_the_hours_and_goes_on_from_there(site, monkeypatch):
@@ -64,3 +66,10 @@ def test_the_time_left_runs_on_through_the_end_of_the_week():
     texts = "Sun 11:00-07:00", "09:00-12:30", "Mon-Sun"
     hours = (Hours(Hours.parse(text).minutes, utc_offset=0) for text in texts)
     assert [each.seconds_left(sunday_noon) for each in hours] == [19 * 3600, 1800, None]
+
+
+def test_a_resting_office_hears_of_a_new_job_though_its_own_server_is_down():
+    answers = [ChannelClosed("down"), (Mock(), Mock(id="2", ending=None, is_current=True))]
+    dialler = Mock(address="a", servers=["a", "b"], heard=("1", "complete"))
+    dialler.greet = AsyncMock(side_effect=answers)
+    assert asyncio.run(node._has_job_changed(dialler))

@@ -319,6 +319,18 @@ def test_nothing_starts_while_a_folder_that_was_left_out_may_have_another_name(p
     assert page.post("start").status_code == 303
 
 
+def test_no_job_begins_unasked_while_a_folder_that_was_left_out_is_missing(page):
+    (sealed := page.data / "sealed").mkdir()
+    page.post("leave-out", path=key_of(sealed))
+    page.post("save-settings", **FORM)
+    page.post("start")
+    for name in "renamed", "sealed":
+        sealed = sealed.rename(page.data / name)
+        page.office.look_at_folder()
+        page.office.keep_client_running()
+        assert load_policy(page.client_arguments().policy).require_consent == (name == "renamed")
+
+
 def test_a_leave_that_has_failed_still_asks_for_removal(page):
     page.post("leave-job", certain="on", text="remove")
     page.office.errands["leave"].code = 2

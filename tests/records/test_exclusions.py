@@ -351,6 +351,17 @@ def test_a_tensors_own_files_are_looked_at_while_the_whole_folder_rests(data, st
     assert watch.finds_any(every)
 
 
+@pytest.mark.parametrize("names", ["xy", "yx"])
+def test_a_text_is_watched_in_its_other_file_once_a_copy_is_deleted(data, start, names):
+    write(data, {"x/n.txt": SHARED, "y/n.txt": SHARED, IGNORE_FILE: "SEALED/"})
+    watch = ExclusionWatch(start().manifest, data, ())
+    (data / names[0] / "n.txt").unlink()
+    assert not watch.finds_any(None)
+    watch._rests_until = math.inf
+    (data / names[1]).rename(data / "SEALED/moved")
+    assert watch.finds_any(range(1, 4))
+
+
 def test_a_deletion_has_only_its_own_folder_and_the_closed_ones_listed_again(data, start):
     write(data, {f"m{n}/note.txt": f"Note {n}." for n in range(20)} | {IGNORE_FILE: "SEALED/"})
     watch = ExclusionWatch(start().manifest, data, ())

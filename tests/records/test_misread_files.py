@@ -58,7 +58,8 @@ def test_an_unusual_header_shifts_no_column(header):
 
 def test_a_completion_with_no_prompt_does_not_replace_the_text():
     rows = [["Completion", "Text"], *(["4 March", note] for note in NOTES)]
-    assert read_back("a.csv", table(*rows)) == ("\n".join(NOTES), [])
+    text, [(_, reason)] = read_back("a.csv", table(*rows))
+    assert text == "\n".join(NOTES) and "not read: `completion`" in reason
 
 
 PAIRS = [(NOTES[0], ""), ("", NOTES[1]), (NOTES[2], NOTES[2]), (NOTES[3], NOTES[4])]

@@ -366,11 +366,18 @@ async def _wait_for_hours(dialler: Dialler) -> None:
         await asyncio.sleep(HOURS_POLL_SECONDS)
         if options.policy.require_consent and time.monotonic() > asked_at + NEW_JOB_SECONDS:
             asked_at = time.monotonic()
-            with suppress(ChannelClosed):
-                channel, settings = await dialler.greet(dialler.address)
-                channel.close()
-                if settings.is_current and (settings.id, settings.ending) != dialler.heard:
-                    return
+            if await _has_job_changed(dialler):
+                return
+
+
+async def _has_job_changed(dialler: Dialler) -> bool:
+    for address in dict.fromkeys([dialler.address, *dialler.servers]):
+        with suppress(ChannelClosed):
+            channel, settings = await dialler.greet(address)
+            channel.close()
+            if settings.is_current:
+                return (settings.id, settings.ending) != dialler.heard
+    return False
 
 
 async def _set_up(

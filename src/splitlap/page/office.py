@@ -57,7 +57,7 @@ class Office:
         self.review: Review | None = None
         self.choices, self.standing = Choices(), Standing()
         self.lost_choices = self.lost_change = self.has_left = self.has_removed = False
-        self.cannot_save = ""  # the reason
+        self.cannot_save, self._given = "", self.choices  # the reason; the client's choices
         self.told, self._has_reread = State("connecting"), False  # by the running client
         self.absences, self._lookout = Absences(), ("", Lookout(home))
         self.leaving = {"erase": True, "remove_text": False}  # as it was last asked for
@@ -160,14 +160,22 @@ class Office:
             self._keep(choices)
             self.restart_client()
 
+    @property
+    def _in_force(self) -> Choices:
+        """While a path that was left out may have a new name, no job begins without a person."""
+        if not self.absences.left_out:
+            return self.choices
+        return replace(self.choices, policy=replace(self.choices.policy, require_consent=True))
+
     def restart_client(self) -> None:
         self._stop("client")
         self.told, self._has_reread = State("connecting"), False
         if not self.choices.takes_part:
             return
         self._restart_at = time.monotonic() + RESTART_SECONDS
+        choices = self._given = self._in_force
         try:
-            options = [*self.choices.text_options(self.home), "--stay", f"--fetch-to={self.models}"]
+            options = [*choices.text_options(self.home), "--stay", f"--fetch-to={self.models}"]
         except OSError as error:
             self.told = State("cannot", f"Its settings cannot be written: {error.strerror}.")
             return
@@ -180,6 +188,8 @@ class Office:
             must_reread = self.choices.must_reread and not self._has_reread
             self._keep(replace(self.choices, must_reread=must_reread))
         client = self.errands.get("client")
+        if self.is_running("client") and self._given.policy != self._in_force.policy:
+            self.restart_client()
         is_due = not client or client.code not in (None, NEEDS_A_PERSON)
         if self.choices.takes_part and is_due and time.monotonic() >= self._restart_at:
             self.restart_client()

@@ -47,11 +47,11 @@ def serve(
         # Some browsers return only when they are closed.
         threading.Thread(target=_show, args=(home / DOOR, opens_browser), daemon=True).start()
         while not stands_in or (home / STAND_IN).exists():
+            if office.choices.data:
+                office.look_at_folder()
             with office.lock, suppress(OSError):  # a full disk may have room later
                 office.keep_client_running()
             host.stay_awake(office.has_work)
-            if office.choices.data:
-                office.look_at_folder()
             time.sleep(1)
 
 

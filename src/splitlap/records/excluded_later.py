@@ -15,7 +15,7 @@ import logging
 import os
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -161,6 +161,13 @@ class Search:
         if self.named or self._gone or self._unseen or self.altered or listed or lists_all:
             stale = listed.keys() & stale if listed else {self.top}
             self._tree.update(stale, exclusions, self._watch)
+
+    def first_of(self, copies: Iterable[str]) -> Iterator[str]:
+        """Yields them up to one that is as it was listed, since that alone keeps their text."""
+        for name in copies:
+            yield name
+            if not (name in self._gone or name in self._unseen or name in self.altered):
+                return
 
     def homes(self, name: str) -> list[Path]:
         """Lists a file's own place, and those in the open to which it may have moved."""

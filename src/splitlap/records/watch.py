@@ -31,6 +31,7 @@ from splitlap.storage.lookout import Lookout
 
 QUICK_SECONDS = 0.005  # a look at every folder that is this quick is made before each trip
 HOLD_SECONDS = 0.05
+MOST_HOMES = 64  # of one text, since a letterhead is in every file
 
 _log = logging.getLogger(__name__)
 
@@ -58,7 +59,12 @@ class ExclusionWatch:
             time.sleep(HOLD_SECONDS)
         began, search, moved = time.monotonic(), self._search, dict[Path, Signature]()
         if began < self._rests_until and documents is not None and self._has_lines:
-            names = {name for each in documents for name in self._files.get(each, ())}
+            names = {
+                x
+                for at in documents
+                for own in self._files.get(at, ())
+                for x in search.first_of(own)
+            }
             files = self._look_at((x for name in names for x in search.homes(name)), placement)
             moved = {x: now for x, now in files.items() if now != search.placed.get(x)}
             above = {x for each in files for x in (*each.parents, *Path(files[each][-1]).parents)}
@@ -125,16 +131,19 @@ class ExclusionWatch:
             self.is_settling = False
 
 
-def _files_of(manifest: Manifest) -> dict[int, set[str]]:
-    """Names, by a document's number, files that hold all that it still teaches."""
+def _files_of(manifest: Manifest) -> dict[int, set[tuple[str, ...]]]:
+    """Names, by a document's number, the files that hold it, or else each of its pieces."""
     if not manifest.contents:
         return {}
     contents = manifest.read_contents()
-    home = {digest: name for name, own in contents.held.items() for digest in own}
+    homes: dict[bytes, tuple[str, ...]] = {}
+    for name, own in contents.held.items():
+        alone = (name,)
+        homes |= {x: (*homes[x][1 - MOST_HOMES :], name) if x in homes else alone for x in own}
     return {
-        number: {home[source.digest]}
-        if source.digest in home
-        else {home[x] for piece in source.pieces for x in piece.digests if x in home}
+        number: {homes[source.digest]}
+        if source.digest in homes
+        else {homes[x] for piece in source.pieces for x in piece.digests if x in homes}
         for number, source in enumerate(contents.sources, 1)
     }
 
