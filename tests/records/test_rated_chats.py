@@ -531,3 +531,8 @@ def test_prose_and_answers_beside_a_note_are_named():
 @pytest.mark.xfail(strict=True, reason="an export's own flags, such as `pinned`, look the same")
 def test_a_no_under_any_name_holds_its_row_back():
     assert not read(PAIR | {"partner_agrees": False})[0]
+
+
+@pytest.mark.xfail(strict=True, reason="only its sense tells a remark from an answer")
+def test_any_remark_under_correction_holds_its_row_back():
+    assert not read(PAIR | {"correction": "Too blunt for this client."})[0]

@@ -141,7 +141,11 @@ def test_a_mount_that_is_empty_keeps_its_text(site, monkeypatch):
     assert site.taught(site.open(KEEP_NAMES, reread="changes")) == Counter(LOCAL + SHARED)
 
 
-def test_a_move_into_an_excluded_folder_that_cannot_be_listed_withdraws(site, monkeypatch):
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing in sight changes")
+
+
+@pytest.mark.parametrize("place", ["SEALED", pytest.param("SEALED/2026", marks=UNSEEN)])
+def test_a_move_into_an_excluded_folder_that_cannot_be_listed_withdraws(site, monkeypatch, place):
     def scandir(path, real=os.scandir):
         if str(path).endswith("SEALED"):
             raise PermissionError
@@ -152,13 +156,13 @@ def test_a_move_into_an_excluded_folder_that_cannot_be_listed_withdraws(site, mo
             raise PermissionError(errno.EACCES, "Permission denied")
         return real(path, **more)
 
-    (site.data / "SEALED").mkdir()
+    (site.data / place).mkdir(parents=True)
     monkeypatch.setattr(os, "scandir", scandir)
     monkeypatch.setattr(os, "stat", stat)
     monkeypatch.setattr(os, "access", lambda path, *_: not str(path).endswith("SEALED"))
     site.open(privacy := Privacy(keep_names=True, exclude=("SEALED",)))
-    (site.data / "local/0.txt").rename(site.data / "SEALED/0.txt")
-    os.utime(site.data / "SEALED", (1, 1))  # the kernel's clock may not have moved
+    (site.data / "local/0.txt").rename(site.data / place / "0.txt")
+    os.utime(site.data / place, (1, 1))  # the kernel's clock may not have moved
     assert site.taught(site.open(privacy)) == Counter(LOCAL[1:] + SHARED)
 
 
@@ -693,6 +697,19 @@ def test_a_note_under_a_bare_mount_point_is_not_taken_for_its_share(site, monkey
             assert later_job(site, KEEP_NAMES).manifest.pending
         else:
             assert site.taught(site.open(KEEP_NAMES, reread="changes")) >= Counter(SHARED)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only shares within it are awaited")
+def test_a_later_job_awaits_a_whole_share_that_has_a_stray_note(site, monkeypatch):
+    for module in "folder", "presence":
+        monkeypatch.setattr(
+            f"splitlap.records.{module}.is_mount", lambda x: (x / "10.txt").exists()
+        )
+    site.data = site.share
+    site.open(KEEP_NAMES).note_accepted(site.node)
+    site.toggle_share()
+    site.write("stray.txt", LATER[0])
+    assert later_job(site, KEEP_NAMES).manifest.pending
 
 
 def test_the_learnt_text_of_an_awaited_share_is_not_new(site):
