@@ -422,6 +422,7 @@ Each of these awaits its independent check.
 | test_failover, test_sick_servers: the views that they build | `alive` has names in place of a count, and one test gives servers up through `Muster`. `..._do_not_outnumber_a_leader` renews its view before its poll at 30 s, since an old view now ends the lead. |
 | test_upkeep: `..._a_generations_number_is_used_again` | Its mock has one more field. |
 | `simulator/member` | A round's client half may also be waived if its server half is with a lender. Rounds and loans had never met in a seed. |
+| `simulator/referee` | A job may end as incomplete without a dismissed office's text, or if such an office never came. No seed dismissed one before. |
 | `simulator/mixed` (new) | While offices keep arriving, the limit on a drain leaves out the time of its scoring, which is a known issue. |
 
 ## With one list of teachers, and recoveries that hear a holder

@@ -259,7 +259,8 @@ class Referee:
         else:
             away = self.gone.keys() | paused | self.dismissed
             unlearnt = [x for x in status.clients if x.answers and x.answers.is_mostly_wrong]
-            lacks = lost or any(each.name in away for each in unlearnt)
+            unheard = self.dismissed - self._welcomed.keys()  # which may have had text
+            lacks = lost or unheard or any(each.name in away for each in unlearnt)
             require(lacks, "complete", "the job is {} with everything saved", status.ending)
         if status.loss_after is not None:
             scored = status.losses[-1].checkpoint

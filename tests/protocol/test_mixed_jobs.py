@@ -6,6 +6,8 @@ from simulator.mixed import simulate_mixed
 from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from simulator.world import World
 from splitlap.job import Train
+from splitlap.protocol.leader.batching import Batching
+from splitlap.protocol.tier_messages import Tally
 
 
 @pytest.mark.parametrize("first", [0, 10])
@@ -24,3 +26,12 @@ def test_a_dismissed_office_may_come_and_go_in_a_round(seed):
     for turn in range(5):
         world.tier.process.after(2 + 4 * turn, world.hit, Fault("crash", 0, 2))
     assert world.run().status.ending == "complete"
+
+
+@pytest.mark.parametrize(("before", "batch"), [(2, 1), (16, 4)])
+def test_a_batch_that_shrinks_after_an_overfull_version_still_gets_its_slots(before, batch):
+    batching = Batching(["server"], max_lag=1)
+    batching.note_tally("server", Tally(done=2 * before))
+    batching.close(before)
+    batching.note_tally("server", Tally(done_before=2 * before, slots_wanted=99))
+    assert batching.grant(batch, (), {"server": 1}) == {"server": batch}
