@@ -24,8 +24,9 @@ Two designs were compared: rounds with more steps, and vouched answers as a shar
 | | 3 | 920 | 72% | 66% |
 | 400, at rank 32 | 128, as the product had | 87 | 18% | 17% |
 | | 16 | 690 | 70% | 59% |
+| | 6 | 1,840 | 84% | 68% |
 
-Steps help until there are about 300 for 100 offices, and then hardly at all. The ceiling is this small model's. Plain LoRA with AdamW on SmolLM2-135M-Instruct, on the pooled chats of 400 such offices, had 52% in a new wording after 576 steps of 64 chats, 80% after 864 and 99% after 1,728. With 100 offices it had 62% after 96 steps of 320 chats.
+Steps help until there are about 300 for 100 offices, and then hardly at all. With 400 they still help at 1,840. No arm reached 90%, which may be this small model's limit. Plain LoRA with AdamW on SmolLM2-135M-Instruct, on the pooled chats of 400 such offices, had 52% in a new wording after 576 steps of 64 chats, 80% after 864 and 99% after 1,728. With 100 offices it had 62% after 96 steps of 320 chats.
 
 **Three rounds teach what one as long does.** Three of four passes, each with its own decay, gave 11%, 33% and 63% in a new wording, against 65%. After the first, the count was still at chance. The loss then fell with every round, from 3.26 nats an answer to 2.45 and 1.38. That is why [rounds stop by the loss](when-rounds-stop.md).
 
@@ -54,7 +55,7 @@ The same 100 offices, twelve passes and 345 steps, each of which also has 2,048 
 
 | set aside | why |
 |---|---|
-| A fixed batch of 8, so that steps follow the facts | 1,435 steps for 400 offices, on half of 16 servers. With 100 offices, steps beyond the root's gained at most 4 points. |
+| A fixed batch of 8, so that steps follow the facts | 1,435 steps for 400 offices, on half of 16 servers. With 100 offices, steps beyond the root's gained at most 4 points. With 400, 2.7 times the steps gained 10, which was measured after the rule was chosen. A second round may gain as much in less time, but was not run. Try this first once a step is quicker. |
 | Room in each batch for every pupil, as before | That is what left 400 offices with 90 steps. It was added when a trip queued for 22 s in the simulator, whose seed 917 passes without it. |
 | The job's lag in any round of 256 steps, as before | Those steps are no longer spare. A round now has it only with twice the steps that it needs. |
 

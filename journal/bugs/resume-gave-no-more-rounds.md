@@ -8,4 +8,6 @@
 
 **Tests.** `test_an_office_offers_the_rounds_that_its_terms_allow_whatever_the_jobs_bound`, `test_a_resume_awaits_an_office_with_wrong_answers_though_it_had_offered_no_round` and `test_the_ending_counts_hundreds_of_offices_in_a_few_lines`.
 
-**Cost.** Such a `resume` waits up to `clients.gather_seconds` for an office that is off.
+The first fix waited only `clients.gather_seconds`. The independent test of it found that an office, which asks every 15 s, missed a wait of 2.
+
+**Cost.** Such a `resume` waits for an office that is off, for a minute or `clients.gather_seconds`, whichever is longer.

@@ -12,6 +12,7 @@ from simulator.rounds import run_with_rounds, simulate_rounds
 from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from simulator.tier import Tier
 from simulator.world import World
+from splitlap.client.node import WAIT_SECONDS
 from splitlap.job import MOST_ROUNDS
 from splitlap.operator.audit.checks import audit_events
 from splitlap.protocol import messages as m
@@ -243,9 +244,11 @@ def test_a_resume_awaits_an_office_with_wrong_answers_though_it_had_offered_no_r
     world.run()
     leader, finish = ends[-1]
     record = replace(leader.measures.record, history=finish.history)
-    again = Leader(drawn.job, 9, record, 99, ["server"], "", 0, resumed=resumed, was_over=True)
+    job = replace(drawn.job, clients=replace(drawn.job.clients, gather_seconds=2))
+    again = Leader(job, 9, record, 99, ["server"], "", 0, resumed=resumed, was_over=True)
     again.set_roster(leader.measures.roster)
     again.evaluator.owing_nothing = lambda: leader.measures.roster
+    again.now = 2 * WAIT_SECONDS
     assert again._awaits_offices() == awaits
 
 

@@ -37,7 +37,7 @@ from splitlap.operator.status import read_status
 from splitlap.protocol import messages as m
 from splitlap.protocol import outage
 from splitlap.protocol.generation import REGISTRY_SILENCE_SECONDS
-from splitlap.protocol.ledger import Record
+from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.lifecycle.commands import Open, Save
 from splitlap.protocol.shard.effects import ToClient
 from splitlap.protocol.status import Status
@@ -1112,7 +1112,8 @@ def test_an_office_starts_afresh_if_a_generations_number_is_used_again(story, ou
             await leader.take_commit()
             begin = await open_generation(JOB, Mock(job=JOB), [name], leader, engine)
             member = Mock(_channels={0: Mock()}, _marks=begin.marks, _lacking_start=())
-            Member._to_office(member, ToClient(0, m.Welcome(begin.generation, 1, 0, None, None)))
+            given = m.Welcome(begin.generation, 1, 0, None, Account("", 1))
+            Member._to_office(member, ToClient(0, given))
             welcome = member._channels[0].send.call_args.args[0]
             channel = Mock(receive=AsyncMock(side_effect=[welcome, ChannelClosed("")]))
             office._take_welcome = partial(Office._take_welcome, office)

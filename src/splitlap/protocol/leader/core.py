@@ -31,7 +31,7 @@ from splitlap.protocol.leader.crew import Roll
 from splitlap.protocol.leader.decision import Action, Situation, decide
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import Finish, HandOn, KeepScores, Persist, ToShard
-from splitlap.protocol.leader.evaluator import RETURN_SECONDS, Evaluator
+from splitlap.protocol.leader.evaluator import LAST_RETURN_SECONDS, RETURN_SECONDS, Evaluator
 from splitlap.protocol.leader.measures import Measures, servers_limit
 from splitlap.protocol.leader.merge_ledger import MergeLedger
 from splitlap.protocol.leader.placement import MOVE_SECONDS, Placement
@@ -702,10 +702,15 @@ class Leader(Core):
         # A job that is resumed with nothing to do can only be waiting for text that they added.
         is_void = not self._has_results and self.measures.ending() == "complete"
         patience = self._gather_seconds if is_void else self._patience
-        if self.now - self._began_at >= patience:
+        # An office that was told of the ending asks only now and then.
+        longest = max(patience, LAST_RETURN_SECONDS) if is_void else patience
+        waited = self.now - self._began_at
+        if waited >= longest:
             return False
         away = self.measures.roster - self.directory.owners.keys() - self.directory.suspects.keys()
-        return bool(away and (away - self.evaluator.owing_nothing() or away & self._hoping()))
+        if away & self._hoping():
+            return True
+        return waited < patience and bool(away and away - self.evaluator.owing_nothing())
 
     def _send_plan(self, admitting: bool, collecting: bool) -> None:
         gap, measures, now = PLAN_GAP_SECONDS * len(self.servers), self.measures, self.now
