@@ -28,7 +28,6 @@ def test_a_dismissed_office_may_come_and_go_in_a_round(seed):
     assert world.run().status.ending == "complete"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the excess is of the larger batch")
 @pytest.mark.parametrize(("before", "batch"), [(2, 1), (16, 4)])
 def test_a_batch_that_shrinks_after_an_overfull_version_still_gets_its_slots(before, batch):
     batching = Batching(["server"], max_lag=1)

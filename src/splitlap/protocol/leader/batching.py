@@ -48,9 +48,8 @@ class Batching:
 
         In a `hurry` to close the version, a slow server gets none.
         """
-        free = (
-            batch * (1 + self.max_lag) - self._excess - self.total("done") - self._unfinished(slow)
-        )
+        excess = min(self._excess, self.max_lag * batch)  # which may have shrunk since the close
+        free = batch * (1 + self.max_lag) - excess - self.total("done") - self._unfinished(slow)
         if self.total("merging") and not self.max_lag:
             free = 0  # or the first server to finish a merge would take every slot
         queue: list[tuple[float, int, str, int]] = []
