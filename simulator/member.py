@@ -64,7 +64,7 @@ class Replicas:
         self._weights = list(start.server)
         self._lengths: dict[int, int] = {}  # of that list, by merge
         self._taken = set(start.server)  # with the sums that wait for a step
-        self.lent: set[Key] = set()  # whose lenders add them, as their version is settled
+        self.lent: dict[Key, int] = {}  # whose lenders add them, as that version is settled
         self._sums: defaultdict[int, list[Key]] = defaultdict(list)
         self._arrived: defaultdict[int, list[tuple[Process, Callable[[], None]]]] = defaultdict(
             list
@@ -118,6 +118,7 @@ class Replicas:
         named = {home: self.settlements.pop((version, home)) for home in self.servers}
         for name, member in self.members.items() if close.settles else ():
             member.loans.settle({home: named[home][name] for home in named}, version - 1)
+        self.lent = {key: joined for key, joined in self.lent.items() if joined >= version}
         keys = self._sums.pop(version - 1, [])
         self.referee.steps(len(keys), close.batch)
         self._weights += keys
@@ -324,7 +325,7 @@ class Member:
                 within = lag <= train.lag_bound or not train.refreshes
                 require(within, "fresh", "{} joined with a lag of {}", gradient, lag)
                 if effect.is_lent:
-                    self.replicas.lent.update(term.key for term in gradient)
+                    self.replicas.lent |= {term.key: self._open_version for term in gradient}
                 else:
                     self.replicas.accumulate(gradient, self._open_version)
             case s.TargetPass(_, _, version):

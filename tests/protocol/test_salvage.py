@@ -204,8 +204,13 @@ def test_slow_disks_are_awaited_for_as_long_as_the_work_would_take_again():
     assert times(run(world, 90), "resume", generation=2) and not world.tier.rollbacks
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_survivors_keep_their_work_while_the_start_is_scored_and_the_start_gets_its_score(seed):
+def test_survivors_keep_their_work_while_the_start_is_scored_and_the_start_gets_its_score():
+    """Whether the third of these slow offices is in the first scoring depends on the seed."""
+    seconds = [until_three_have_scored_the_start(seed) for seed in range(8)]
+    assert min(seconds) <= 60 and max(seconds) < 120
+
+
+def until_three_have_scored_the_start(seed):
     scorers = tuple(OfficeSpec(f"client-{n}", 10**4, 1, rtt=8 if n else 0.1) for n in range(4))
     world = run(World(Scenario(JOB, scorers, 4, seed=seed)), 8)
     assert times(world, "share") and not times(world, "commit") + times(world, "evaluate")
@@ -216,7 +221,9 @@ def test_survivors_keep_their_work_while_the_start_is_scored_and_the_start_gets_
     while len(leader.history.befores) <= 2 and world.clock.now < 120:
         run(world, world.clock.now + 1)
     assert times(world, "evaluate", checkpoint=0) == times(world, "evaluate")[:1]
+    assert times(world, "evaluate")[0] <= 60
     assert leader.history.began_untrained and len(leader.history.befores) > 2
+    return world.clock.now
 
 
 def test_survivors_keep_their_work_while_a_scored_start_awaits_its_offices():
