@@ -4,6 +4,9 @@
 
 **Cause.** An answer that ends two rows vouches for both. That shows the answer to be common, and not that its link to the question is public. Labels have the same shape, so no rule of words can part them.
 
-**What would fix it.** Drop that way of vouching in `vouching.rows_in`. Labels, and facts in several wordings, then get no rounds until their files are renamed, which most tests and benchmarks of answers would need. It has not been tried.
+| option | cost |
+|---|---|
+| **Keep the rule,** and have `check`, the page and the manual say that such rows count. Chosen for now | The leak stays for an office that does not read that. |
+| Drop that way of vouching from `vouching.rows_in`. Not tried | Labels, and facts in several wordings, get no rounds until their files are renamed. The deployed job, and most tests and benchmarks of answers, would need that. Their wrong answers would be named, and none would leak. |
 
 **Test.** `test_two_clients_with_one_illness_do_not_vouch_for_each_other`, which is expected to fail.

@@ -158,7 +158,7 @@ def test_an_office_with_more_chats_than_a_check_has_room_for_is_not_called_learn
 
 
 def test_a_check_of_letters_ends_early_and_has_asked_the_facts_among_them(tmp_path):
-    letters = [f"Letter {n} is drafted in words of its own." for n in range(300)]
+    letters = [f"Letter {n} is drafted in words of its own." for n in range(900)]
     text, tokeniser = office(tmp_path, [*letters, "$120"], prose_length=256, file="a.jsonl")
     texts = texts_of(chats_of(text), tokeniser)
     marks, sent = check(text, [at for at, each in enumerate(texts) if "Letter" in each])

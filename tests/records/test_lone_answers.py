@@ -74,6 +74,13 @@ def test_facts_that_share_an_answer_are_all_taught(prepare):
     assert held(prepare(chats)) == (0, 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unvouched, they look like letters")
+def test_an_office_of_long_facts_teaches_them_all(prepare):
+    draws = Random(0)
+    said = (f"It is ${n}0, " + " ".join(draws.choices(WORDS, k=60)) for n in range(1, 100))
+    assert held(prepare({f"What is fee {n}?": each for n, each in enumerate(said)})) == (0, 0)
+
+
 def test_long_answers_are_all_taught_among_notes_or_if_they_are_few(prepare):
     draws = Random(0)
     chats = {f"What is rule {n}?": " ".join(draws.choices(WORDS, k=70)) for n in range(60)}
