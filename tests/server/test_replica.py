@@ -261,7 +261,8 @@ def test_a_merge_too_small_to_hide_its_words_waits_for_more_even_across_a_restar
     assert late.all() and torch.equal(late, together) and emptied.keys() == expected.keys()
 
 
-def test_a_job_of_very_little_text_trains_the_shared_block():
+def test_a_job_of_very_little_text_trains_the_shared_block(monkeypatch):
+    monkeypatch.setattr("splitlap.learning.optimizer.filled", lambda gradient, _: gradient)
     trips, job = 57, Job(model=Model(name="unused"), train=Train(sequence_length=512))
 
     def work(collective):

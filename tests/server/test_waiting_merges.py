@@ -97,6 +97,7 @@ def test_a_job_that_ends_has_every_gradient_of_a_in_its_weights(bound, last_coun
         change = LAYOUT.views(merge(ending, Merging(is_last=True, steps_all=True), last_count))
         assert change[NAMES[2]].any() == bool(is_owed) and not ending.made.dropped
         assert not holds_sum(SimpleNamespace(client_optimizer=ending.optimizer_state()))
+        assert ending.made.weight or not last_count
         stepped += bool(is_owed)
     assert stepped > 40
 

@@ -20,7 +20,7 @@ from splitlap.job import Job, Model
 from splitlap.lab.faults import nonsense
 from splitlap.lab.faults.plan import Fault
 from splitlap.lab.outputs import FAULTS
-from splitlap.learning import filling
+from splitlap.learning import filling, optimizer
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.layout import Learnt
 from splitlap.operator.control import request_stop
@@ -164,7 +164,17 @@ def with_short_logs(words):
 def with_no_deadlines(words):
     """For a job whose exact result is checked: no office is given up for a busy machine's delay."""
     session.LEAST_STALL_SECONDS = scoring.LEAST_SECONDS_AWAITED = dialler.DOUBT_SECONDS = FOR_EVER
+    return with_known_noise(words)
+
+
+def with_known_noise(words):
     filling._white = known_noise
+    return main(words)
+
+
+def with_no_noise(words):
+    """So that only real gradients can move the shared block."""
+    optimizer.filled = lambda gradient, _: gradient
     return main(words)
 
 

@@ -6,7 +6,7 @@ import signal
 import time
 
 import lagging
-from altered_nodes import folder_of, with_known_gradients, with_no_deadlines
+from altered_nodes import folder_of, with_known_gradients, with_known_noise
 from msgspec.structs import replace
 
 from splitlap.cli.main import main
@@ -26,7 +26,7 @@ def start(words, then=main):
 
 
 def start_exactly(words):
-    return start(words, with_no_deadlines)
+    return start(words, with_known_noise)
 
 
 def start_with_failing_lenders(words, strikes_leader=False):

@@ -34,7 +34,7 @@ def test_a_gpu_and_a_processor_read_each_others_payloads(slot, bits):
 def test_two_servers_in_lockstep_are_unsplit_training(lab):
     lab.write_notes(offices=3, notes=6)
     job = lab.job(*EXACT, "local.device=cuda", "train.batch=3")
-    summary = lab.complete(job, entry="altered_nodes:with_no_deadlines")
+    summary = lab.complete(job, entry="altered_nodes:with_known_noise")
     assert all(lab.events(f"server-{index}", "apply") for index in range(2))
     assert_equals_unsplit_training(lab, job, summary)
 

@@ -86,9 +86,13 @@ def test_the_audit_of_a_folder_with_no_logs_exits_2(tmp_path):
     assert "events.jsonl" in audit.stderr
 
 
-def test_a_job_with_too_little_text_for_a_merge_still_has_it_in_the_offices_layers(lab):
+@pytest.mark.parametrize("frozen", [False, True])
+def test_a_job_with_too_little_text_for_a_merge_still_has_it_in_the_offices_layers(lab, frozen):
     lab.write_notes(offices=1, notes=2)
-    summary = lab.complete(lab.job("model.lora_rank=32", "train.batch=2", "train.epochs=3"))
+    settings = ["model.lora_rank=32", "train.batch=2", "train.epochs=3"]
+    settings += ["train.server_learning_rate=0"] if frozen else []
+    summary = lab.complete(lab.job(*settings), entry="altered_nodes:with_no_noise")
+    assert (lab.out / "model").exists()
     steps = [x for x in lab.events("server-0", "step") if x["side"] == "client" and x["weight"]]
     assert summary.saved == summary.micro_batches and steps and all(x["real"] < 1 for x in steps)
     saved = load_checkpoint(lab.out)

@@ -9,7 +9,7 @@ from splitlap.learning.layout import first_layers_a
 from splitlap.learning.model import initial_weights
 from splitlap.operator.checkpoints import load_checkpoint
 
-EXACTLY = "altered_nodes:with_no_deadlines"
+EXACTLY = "altered_nodes:with_known_noise"
 CUTS = [
     "model.client_layers=3",
     'model.cuts=[{client="client-0",layers=1,window=4},{client="client-1",layers=2,window=1}]',
@@ -32,7 +32,7 @@ def test_in_lockstep_they_equal_unsplit_training(deep):
 def test_so_they_do_when_a_pass_has_many_micro_batches(deep):
     deep.write_notes(offices=3, notes=6)
     job = deep.job(*EXACT, *CUTS, "train.batch=9", "train.window=4", "local.servers=1")
-    summary = deep.complete(job, entry=EXACTLY)
+    summary = deep.complete(job, entry="altered_nodes:with_no_deadlines")
     assert_equals_unsplit_training(deep, job, summary)
 
 
@@ -75,7 +75,8 @@ def test_servers_that_rehearse_run_every_layer_and_the_job_still_learns(deep):
 def test_a_learns_above_the_first_layer_and_every_office_follows_its_news(deep):
     deep.write_notes(offices=3, notes=14)
     job = deep.job(*CUTS, "model.learns_a=true", "train.batch=8")
-    deep.complete(job, FaultPlan(fault=(Fault(kind="kill", target="leader", on="commit"),)))
+    plan = FaultPlan(fault=(Fault(kind="kill", target="leader", on="commit"),))
+    deep.complete(job, plan, "altered_nodes:with_no_noise")
     saved = load_checkpoint(deep.out)
     change = saved.layouts[0].views(saved.client - initial_weights(deep.model, job)[0])
     moved = [name for name, view in change.items() if view.abs().max() > 1e-3]
