@@ -152,6 +152,22 @@ def test_no_resume_or_restart_has_a_chat_taught_beyond_the_terms(office, tmp_pat
     assert 0 < max(taught[each] for each in range(6)) <= spare
 
 
+def test_a_lesson_that_was_planned_when_the_terms_allowed_none_is_made_anew(office):
+    chats, lessons = office(range(6)), Lessons()
+    lessons.passes.spare = 0
+    lessons.plan(chats, dict.fromkeys(range(6), 1), MARKS)
+    lessons.passes.spare = 4
+    lessons.begin(chats, 1, has_sent_some=False)
+    assert [*sent(lessons, chats, SHORT_LESSON).values()] == [2] * 6
+
+
+@pytest.mark.parametrize(("train", "rounds"), [(Train(rounds=2), 2), (Train(optimizer="sgd"), 0)])
+def test_a_round_beyond_the_jobs_own_gets_no_chat(office, train, rounds):
+    chats, lessons, checked = office(range(6)), Lessons(), dict.fromkeys(range(6), 1)
+    lessons.passes.last_round = train.most_rounds
+    assert [x for x in (1, 2, 3) if lesson(lessons, chats, checked, x)[1]] == [1, 2][:rounds]
+
+
 def test_a_server_that_asks_for_more_than_the_lesson_gets_no_more_text(office):
     chats, lessons = office(range(6)), Lessons()
     size, copies = lesson(lessons, chats, dict.fromkeys(range(6), 1))

@@ -50,6 +50,23 @@ def test_a_round_is_set_against_the_lowest_and_not_the_last():
     assert states(after(*rounds)) == ["stuck", "stuck"]
 
 
+def test_an_office_that_had_stopped_teaches_again_once_a_round_that_gains_has_undone_it():
+    start = {"a": (10, 20), "b": (40, 200)}
+    rounds = [("", start), ("a", start), ("b", {"a": (31, 60), "b": (0, 1)})]
+    assert [states(after(*rounds[:count]))[0] for count in (2, 3)] == ["stuck", "learning"]
+
+
+@pytest.mark.xfail(strict=True, reason="one flat round ends an office's rounds")
+def test_long_numbers_get_another_round_after_one_that_is_flat():
+    first, *later = ({"a": (40, 40 * loss)} for loss in (1.46, 1.22, 1.23))
+    assert states(after(("", first), *(("a", each) for each in later))) == ["learning"]
+
+
+@pytest.mark.xfail(strict=True, reason="noisy labels lower their loss as they are learnt by heart")
+def test_noisy_labels_get_no_more_rounds_for_a_falling_loss():
+    assert states(after(("", {"a": (13, 30)}), ("a", {"a": (13, 24)}))) == ["stuck"]
+
+
 def test_answers_that_stay_right_neither_end_rounds_nor_prolong_them():
     def beside(other, own):
         return states(after(("", {"a": (0, 50), "b": (5, 9)}), ("b", {"a": other, "b": own})))[1]

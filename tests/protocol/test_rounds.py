@@ -188,19 +188,29 @@ def test_the_pupils_of_a_round_stay_for_an_office_whose_answers_they_undid(monke
     assert calls[-1]["generation"] == calls[-2]["generation"]
 
 
-def test_rounds_that_only_do_harm_leave_the_model_from_before_them(monkeypatch):
+@pytest.mark.parametrize("count", [1, 2])
+def test_rounds_that_only_do_harm_leave_the_model_from_before_them(monkeypatch, count):
+    def count_right(kind, taught, *more):
+        """Its loss falls in every round but the last, and no answer comes right."""
+        marks = counted(kind, taught, *more)
+        fall = min(count - 1, sum(map(is_round, taught)) / CHATS)
+        chats = replace(marks.answers.chats, x=marks.answers.chats.x - fall)
+        return replace(marks, answers=replace(marks.answers, chats=chats))
+
     def score(computer):
         rounds = sum(is_round(seq) for _, seq in computer._scoring.keys)
         own = honest(computer)
-        return replace(own, loss=own.loss + own.tokens * 0.3 * rounds / CHATS)
+        return replace(own, loss=own.loss + own.tokens * 0.3 * rounds / (count * CHATS))
 
-    honest = office.Learner._score
+    honest, counted = office.Learner._score, office.count_right
+    monkeypatch.setattr(office, "count_right", count_right)
     monkeypatch.setattr(office.Learner, "_score", score)
     drawn = scenario("contradicted")
     offices = tuple(dataclasses.replace(each, held_out=1) for each in drawn.offices)
     result = run_with_rounds(World(dataclasses.replace(drawn, offices=offices)))
     status = result.status
     assert (status.ending, status.is_doubted) == ("complete", False)
+    assert rounds_of(result) == {"client-1": count}
     *_, before, after = status.losses
     assert after.loss > before.loss + 0.2
     assert result.referee.committed[before.checkpoint].record.saved == 80 < status.saved

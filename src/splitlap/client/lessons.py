@@ -109,9 +109,10 @@ class Lessons:
         if record.round == round_:
             return
         most = self.passes.for_lesson(round_)
-        if has_sent_some:  # it has lost its record of which chats those were
+        # One that has sent some has lost its record of which chats those were.
+        if has_sent_some or round_ > self.passes.last_round:
             record.lesson = Lesson()
-        elif record.planned and record.planned.passes <= most:  # its terms may have changed
+        elif record.planned and 0 < record.planned.passes <= most:  # its terms may have changed
             record.lesson = record.planned
         else:
             record.lesson = Lesson(self._choose(chats, np.zeros(len(chats)), 1, most))
