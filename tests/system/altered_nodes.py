@@ -164,12 +164,16 @@ def with_short_logs(words):
 def with_no_deadlines(words):
     """For a job whose exact result is checked: no office is given up for a busy machine's delay."""
     session.LEAST_STALL_SECONDS = scoring.LEAST_SECONDS_AWAITED = dialler.DOUBT_SECONDS = FOR_EVER
-    return with_known_noise(words)
-
-
-def with_known_noise(words):
-    filling._white = known_noise
     return main(words)
+
+
+def with_known_noise(words, start=main):
+    filling._white = known_noise
+    return start(words)
+
+
+def as_the_reference(words):
+    return with_known_noise(words, with_no_deadlines)
 
 
 def with_no_noise(words):

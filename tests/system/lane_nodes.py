@@ -8,7 +8,7 @@ from importlib import import_module
 from pathlib import Path
 
 import torch
-from altered_nodes import folder_of, with_known_gradients, with_no_deadlines
+from altered_nodes import folder_of, with_known_gradients, with_known_noise, with_no_deadlines
 
 from splitlap.server import lane_process, lanes, worker
 
@@ -27,6 +27,10 @@ def _set_up(words):
 
 def apart(words):
     return with_no_deadlines(_set_up(words))
+
+
+def apart_with_known_noise(words):
+    return with_known_noise(words, apart)
 
 
 def apart_with_graphs(words):

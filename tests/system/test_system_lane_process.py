@@ -14,7 +14,7 @@ from splitlap.learning.builtin import write_builtin_model
 def test_such_servers_in_lockstep_are_unsplit_training(lab, servers):
     lab.write_notes(offices=3, notes=6)
     job = lab.job(*EXACT, "train.window=3", "train.batch=9", f"local.servers={servers}")
-    summary = lab.complete(job, entry="lane_nodes:apart")
+    summary = lab.complete(job, entry="lane_nodes:apart_with_known_noise")
     assert all(lab.events(f"server-{index}", "apply") for index in range(servers))
     assert_equals_unsplit_training(lab, job, summary)
 

@@ -147,7 +147,7 @@ def test_one_client_in_lockstep_is_unsplit_training(lab, family):
     lab.model = write_model(lab.folder / family, family)
     lab.write_notes(offices=1, notes=9)
     job = lab.job(*EXACT, "local.servers=1", "train.batch=1")
-    summary = lab.complete(job, entry="altered_nodes:with_no_deadlines")
+    summary = lab.complete(job, entry="altered_nodes:as_the_reference")
     assert summary.saved >= 50
     assert list(versions_of(lab).values()) == [[("client-0", i)] for i in range(summary.saved)]
     assert_equals_unsplit_training(lab, load_checkpoint(lab.out).job, summary)
@@ -161,7 +161,7 @@ def test_two_servers_give_the_result_of_one_and_sync_drops_nothing(lab, servers,
     lab.write_notes(offices=3, notes=6)
     sizes = [f"local.servers={servers}", f"train.window={window}", f"train.batch={3 * window}"]
     job = lab.job(*EXACT, *sizes, f"train.optimizer={optimizer}", *RATES.get(optimizer, []))
-    entry = "with_no_cover" if optimizer == "sgd" else "with_no_deadlines"
+    entry = "with_no_cover" if optimizer == "sgd" else "as_the_reference"
     summary = lab.complete(job, entry=f"altered_nodes:{entry}")
     assert all(lab.events(f"server-{index}", "apply") for index in range(servers))
     assert [lab.events("*", event) for event in ("drop", "discard", "reject")] == [[], [], []]

@@ -32,7 +32,7 @@ def test_in_lockstep_they_equal_unsplit_training(deep):
 def test_so_they_do_when_a_pass_has_many_micro_batches(deep):
     deep.write_notes(offices=3, notes=6)
     job = deep.job(*EXACT, *CUTS, "train.batch=9", "train.window=4", "local.servers=1")
-    summary = deep.complete(job, entry="altered_nodes:with_no_deadlines")
+    summary = deep.complete(job, entry="altered_nodes:as_the_reference")
     assert_equals_unsplit_training(deep, job, summary)
 
 
