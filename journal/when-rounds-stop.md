@@ -19,6 +19,17 @@ These choices were made by working through cases, and have tests of the rule. Th
 | What of a pupil that never checked the lowest? | The present weights become the lowest. | Comparing its older check. A shift would then be held to weights on which it had already been undone. |
 | When is the lowest handed over? | If the last has no gain, and more wrong answers. It is scored then, and takes over the last's doubts. | Whenever its loss is lower: the last has been checked by more offices, and for recital. Scoring after every round: a swing in the middle of the rounds could end the job as diverged. |
 
+## On real nodes
+
+One run, on SmolLM2-135M-Instruct, from a script that was not kept. Six offices each had three facts in 20 wordings, two letters and two notes. Two of them contradicted each other on a fourth fact. Exports were asked the three facts in three new wordings, in stock `transformers`.
+
+| checkpoint | trips | right, of 54 | the worst office, of 9 |
+|---|---|---|---|
+| After the main pass | 417 | 47 | 6 |
+| After three rounds | 443 more | 54 | 9 |
+
+Three offices had no round, and no letter asked for one. **The contradiction was slow to end.** Its two offices alone had the second and third rounds, since their sampled counts kept improving, and one of them a fourth. The job was stopped there, after 30 minutes on two cores, so its own ending was not seen. No plain training was run beside it.
+
 ## What it costs
 
 - One more checkpoint is kept, from a round until the main pass goes on. The history has one more field, `lowest`.
