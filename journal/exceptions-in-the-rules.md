@@ -12,7 +12,7 @@
 
 **Not covered.** An exception outside any generation still ends the process, as does one while the broken shard is shut down. An office's client already exits on one, and says why.
 
-**The simulator** kept its features in seven families, with no dismissal, one set of settings and a registry that was never late. `--mixed` draws each by itself, and times some faults by the leader's phase. Its first 90 seeds showed a job that regrouped for ever for a round that called nobody.
+**The simulator** kept its features in seven families, with no dismissal, one set of settings and a registry that was never late. `--mixed` draws each by itself, and times some faults by the leader's phase. Its first 90 seeds showed a job that regrouped for ever for a round that called nobody. Of seeds 0 to 1199, three more failed. One was [a hang](bugs/smaller-batch-got-no-slot.md), and one the referee's own mistake. Seed 1158 still fails: a round with a batch of one steps every 1.7 s, and a trip waits 29 s for its slot.
 
 **Tests.** `test_system_defects.py` and `test_mixed_jobs.py`.
 
