@@ -14,7 +14,7 @@ from splitlap.protocol.lifecycle.fetching import UNAPPROVED, refusal
 from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, furthest
 from splitlap.protocol.marks import Completions, OfficeMarks, Recital
 from splitlap.protocol.recital import recited
-from splitlap.protocol.removal import among, teachers
+from splitlap.protocol.removal import among, known_teachers, teachers
 from splitlap.protocol.status import ClientLoad, ClientStatus, Status
 
 JOB, OFFICES = Job(Model("m")), ["a", "b", "c", "d", "e", "f"]
@@ -53,7 +53,8 @@ def test_no_history_of_saves_scores_stops_and_steps_back_forgets_a_teacher_or_a_
             case "back":
                 commit = commit.gone_back(commit.checkpoints[:1], 1)
                 newest = commit.newest.number
-                counts = [x for x in counts if x[0] <= newest or x[2] == RECITING]
+                left = (x for x in counts if x[0] <= newest or x[2] == RECITING)
+                counts = [(min(number, newest), office, own) for number, office, own in left]
         last = {office: own for number, office, own in counts if number <= commit.newest.number}
         reciting = {office for office, own in last.items() if own == RECITING}
         assert teachers(JOB, commit) == teachers(JOB, commit.stopped(JOB)) == taught
@@ -73,6 +74,17 @@ def test_only_that_offices_clean_count_or_an_approval_releases_a_model_that_reci
     later = saved(saved(saved(scored(saved(Commit()), "a", RECITING))))
     assert scored(later, "b", CLEAN).is_doubted and not scored(later, "a", CLEAN).is_doubted
     assert not applied(later.stopped(JOB), c.Approve()).is_doubted
+
+
+def test_a_clean_count_of_other_text_lifts_no_finding():
+    found = History(marks={1: {"a": OfficeMarks(recital=RECITING)}})
+    for history, stands in (found, False), (found.without("a"), True):
+        clean = replace(history, marks=history.marks | {2: {"a": OfficeMarks(recital=CLEAN)}})
+        assert applied(saved(saved(Commit())), c.Score(clean, 2)).is_doubted == stands
+
+
+def test_no_notice_calls_an_earlier_releases_running_job_withdrawn():
+    assert not among(["b"], known_teachers(JOB, replace(saved(Commit()), teachers=None)))
 
 
 def test_an_earlier_releases_record_is_judged_by_its_figures_and_without_any_by_the_worst():

@@ -25,7 +25,7 @@ from splitlap.operator.monitoring.terminal import render
 from splitlap.operator.monitoring.words import NO_STATUS, state
 from splitlap.operator.opening import one_look
 from splitlap.operator.status import read_status
-from splitlap.protocol.removal import among, teachers
+from splitlap.protocol.removal import among, known_teachers
 from splitlap.protocol.status import Status
 from splitlap.text import printable
 
@@ -91,7 +91,7 @@ def _print_jobs(folder: Path) -> None:
         if final and final.loss_before and final.loss_after:
             words.append(f"held-out loss {final.loss_before:.3f} to {final.loss_after:.3f}")
         words += in_brief(final.scores) if final else []
-        if offices := among(removed, teachers(each.job, commit)):
+        if offices := among(removed, known_teachers(each.job, commit)):
             words.append(f"withdrawn by the removal of {printable(', '.join(offices))}")
         print(", ".join(words) + (" (current)" if each is jobs[-1] else ""))
 

@@ -1,5 +1,6 @@
 """Finds out who taught a model where a job's own record does not say."""
 
+import logging
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -20,6 +21,11 @@ from splitlap.protocol.lifecycle.commands import Trace
 from splitlap.protocol.removal import inherited, own_teachers
 from splitlap.storage.commit import Commit
 from splitlap.storage.jobs import KeptJob, all_jobs
+from splitlap.text import printable
+
+UNTRACED = "Job %d's base model, %s, is not to be found. So any removal will withdraw that job."
+
+_log = logging.getLogger(__name__)
 
 
 def ledger_if_needed(folder: Path, commit: Commit) -> Record | None:
@@ -50,7 +56,11 @@ def _teachers_of_base(
     facts, names = base_card(job, base), noted_teachers(cluster, base)
     bases = {fingerprint, facts.fingerprint} if facts else {fingerprint}
     names.update(facts.teachers if facts else ())
-    return names.union(*(x.commit.orders.base_offices for x in jobs if x.commit.model in bases))
+    for commit in (each.commit for each in jobs if each.commit.model in bases):
+        traced = {*commit.orders.base_offices}
+        # This very base is at hand, even if it was not when that job was traced.
+        names |= traced - {UNNAMED} if commit.model == fingerprint else traced
+    return names
 
 
 def trace_bases(cluster: Cluster) -> None:
@@ -78,4 +88,6 @@ def _traced(cluster: Path, jobs: Sequence[KeptJob], kept: KeptJob) -> set[str]:
         )
         if is_model(fingerprint, base):
             return _teachers_of_base(cluster, jobs, kept.job, fingerprint, base)
+    if not model.start_offices:
+        _log.warning(UNTRACED, job_number(kept.commit.job), printable(model.name))
     return set(model.start_offices or {UNNAMED})

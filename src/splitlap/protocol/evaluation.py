@@ -136,6 +136,9 @@ class History(CheckBook, frozen=True):
             lows=but(self.lows, gone),
             scored_at=but(self.scored_at, gone),
             gathered=replace(self.gathered, scores=but(self.gathered.scores, gone)),
+            recitals=recital.joined(
+                self.recitals, recital.of_earlier_text(self.recital_counts, client)
+            ),
         )
 
     def _on_same_text(self, scores: Scores) -> "History":

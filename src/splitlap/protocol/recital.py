@@ -57,10 +57,22 @@ def lasting(counts: Findings) -> Findings:
 
 
 def gone_back(counts: Findings, checkpoint: int) -> Findings:
-    """A later checkpoint's clean count says nothing of this one. Its finding may still hold."""
-    later = {n: row for n, row in counts.items() if n > checkpoint}
-    findings = {n: {x: own for x, own in row.items() if recites(own)} for n, row in later.items()}
-    return lasting(counts | findings)
+    """A later checkpoint's clean count says nothing of this one. Its finding may hold here too."""
+    later = (item for n in sorted(counts) if n > checkpoint for item in counts[n].items())
+    earlier = {n: row for n, row in counts.items() if n <= checkpoint}
+    return lasting(joined(earlier, {checkpoint: {x: own for x, own in later if recites(own)}}))
+
+
+def of_earlier_text(counts: Findings, office: str) -> Findings:
+    """Sets an office's findings beyond its next counts, which will be of other text.
+
+    No office's name has a slash.
+    """
+    own = lasting({n: {office: row[office]} for n, row in counts.items() if office in row})
+    name = f"{office}/its earlier text"
+    if not recited(own, last := max(own, default=0)):
+        return {}
+    return {last: {name: own[last][office]}}
 
 
 def recited(counts: Findings, checkpoint: int) -> dict[str, Recital]:

@@ -22,6 +22,11 @@ def teachers(job: Job, commit: Commit, witness: Record | Status | None = None) -
     return inherited(job, commit) | own_teachers(commit, witness)
 
 
+def known_teachers(job: Job, commit: Commit) -> set[str]:
+    """For a notice, which lets nothing out, and so need not assume the worst of an old record."""
+    return inherited(job, commit) | (own_teachers(commit) - {UNNAMED})
+
+
 def inherited(job: Job, commit: Commit | None = None) -> set[str]:
     """Names the offices that taught the model which the job starts from, or its ancestors."""
     model = job.model

@@ -358,7 +358,7 @@ class Node:
         settings = m.Settings(told, model, servers, commit.resumed_at, resolved, commit.job, ending)
         settings = replace(settings, is_included=includes(job, channel.peer.name))
         if removed := self.watch.roster.removed:
-            names = removal.teachers(job, commit)
+            names = removal.known_teachers(job, commit)
             settings = replace(settings, is_withdrawn=bool(removal.among(removed, names)))
         if not self._is_in_touch:
             settings = replace(settings, servers=[], is_current=self.tier.member is not None)

@@ -228,7 +228,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     def recited(self, record: Record) -> int:
         """Counts the offices whose prose that checkpoint was found to recite."""
         counts = recital.joined(self.recitals, self._history(record).recital_counts)
-        return len(recital.recited(counts, record.number))
+        return len({x.partition("/")[0] for x in recital.recited(counts, record.number)})
 
     def _history(self, record: Record) -> History:
         return (self._verdict and self._verdict.history) or record.history
