@@ -384,16 +384,16 @@ After that reading, no fault test was changed or deleted. In test_statements, wh
 
 ## With vouching, thin sums, and regroupings that wait for live servers
 
-Three testers read parts of the differences from f25bd8f3, at 9518be5e and 8d4963eb. An independent checker then read those of the fault tests, the simulator and `benchmarks/record` again, up to a45fabff, and these are the checker's verdicts. None of the four wrote any of it. The tests were read and not run, but where a row gives a measurement. New tests have no row unless they were eased later.
+Three testers read parts of the differences from f25bd8f3, at 9518be5e and 8d4963eb. An independent checker then read those of the fault tests, the simulator and `benchmarks/record` again, up to 643f6aaf, and these are the checker's verdicts. None of the four wrote any of it. Several tests that were found looser were made strict again, and each row is of the last state. The tests were read and not run, but where a row gives a measurement. New tests have no row unless they were eased later.
 
 ### Fault tests
 
 | test | what changed | verdict |
 |---|---|---|
-| test_salvage: `..._the_start_gets_its_score` | Three offices had to score the start by 60 s, on seed 0, which failed after a fix. Four seeds now get 120 s, and the start's evaluation must be the first | **looser** in time: measured at a45fabff, they take 95, 78, 77 and 77 s. Its author found that the old rules met 60 s in only 9 of 20 seeds. The checks of the salvage are unchanged |
-| test_system_locked_sums | Deleted with the locks | **looser**: nothing else stops real processes with a waiting sum, restores a backup, and counts each micro-batch. Under plain SGD such sums still exist |
-| test_system_recovery: `..._killed_and_resumed_ends_with_the_tensors...` | No edit, but `with_no_deadlines` now replaces the noise that fills a thin sum | **looser**: that a resumed run draws the same real noise is not shown |
-| test_system_own_cuts: `test_a_learns...` | The same kill. The count of news moved to a test with no fault, `merge_every=1` and no checkpoints | **looser**: noise alone can move every A and B, and news are not counted after a death |
+| test_salvage: `..._the_start_gets_its_score` | Three offices had to score the start by 60 s, on seed 0, which failed after a fix. Now one of eight seeds must manage that, and all by 120 s. In each, the start's evaluation must be the first, and come by 60 s | **looser** in time and in its seed. At a45fabff, seeds 0 to 3 were measured at 95, 78, 77 and 77 s. Its author found that the old rules met 60 s in only 9 of 20 seeds. The checks of the salvage are unchanged |
+| test_system_locked_sums | Deleted with the locks, and then put back as test_system_saved_sums, without its case of an old invite | as strict: the same stop, backup, restore and counts. The lost case concerned only the locks |
+| test_system_recovery: `..._killed_and_resumed_ends_with_the_tensors...` | No edit. For a while its entry replaced the noise that fills a thin sum | as strict: the real noise is back, and the tensors must be equal to the bit |
+| test_system_own_cuts: `test_a_learns...` | The same kill, with the noise switched off. The count of news moved to a test with no fault, `merge_every=1` and no checkpoints | as strict on the weights. Slightly **looser** in that news are not counted after a death |
 | test_system_survivors | No waiting sum is added before each micro-batch is counted. Except under SGD, no kept checkpoint may hold one | stricter, with the same faults and tolerances |
 | test_system_membership | It reads the waiting sum in the clear, as 0.5.0's did | as strict for the count. It no longer wants that sum locked, and under SGD it is not |
 | test_system_last_merge | Its first run stands for an unfinished upgrade, by a patched flag. It wants "complete", in place of a notice that is gone | as strict |
@@ -401,13 +401,13 @@ Three testers read parts of the differences from f25bd8f3, at 9518be5e and 8d496
 | test_locked_sums, and test_enrolment's test of the offices' secret | Deleted with the locks, for test_thin_sums | **looser** under plain SGD and during an upgrade, where a checkpoint again shows a lone contribution. test_last_merge has both as expected failures |
 | test_salvage: deferred steps among the missed versions | Deleted with deferral | as strict: test_owed_steps shows that nothing is deferred |
 | test_owed_steps (new, then eased) | It wanted what 0.5.0 had deferred to be taken once after an upgrade, and now wants it dropped. Its case of a salvage under a new lag went | **looser** than its first form, for a changed rule |
-| test_waiting_merges | An ended job must have A's gradients in its weights, at K = 0 too, and an old checkpoint's sum is stepped however thin. An expected failure now passes | stricter, though it no longer asserts `made.weight` |
+| test_waiting_merges | An ended job must have A's gradients in its weights, at K = 0 too, and an old checkpoint's sum is stepped however thin. An expected failure now passes | stricter |
 | test_waiting_merges, test_salvaging, test_widening: `has_stepped` | Deleted with that property | as strict |
 | test_recovery: `..._server_that_was_down_stays...` (xfail) | It had two servers, and saves with one holder, which no tier makes. Its successor has five and three, and wants a refusal that names the silent ones, then both cures | as strict, and it passes. Two histories still cannot be joined, so `--checkpoint` gives that work up, as asked |
 | test_former_registry: `test_a_move_keeps_a_step_back...` | The old registry must be unchanged but for its owner, which the next test checks | as strict |
 | test_last_release | It upgrades from 0.5.0 as well as 0.4.0 | stricter |
 | test_failover, test_sick_servers | Views name the live servers, and one test gives servers up through `Muster`. `..._do_not_outnumber_a_leader` renews its view before its poll | as strict: an old view now ends the lead, which has its own test |
-| test_page: `test_consent_is_only_to_the_job_that_was_shown`, `..._pauses_for_a_reread` | They feed in the client's `State` and `Reread` | **looser**: the page used to work these out, and no test shows that a client tells them. A stale consent must still be refused |
+| test_page: `test_consent_is_only_to_the_job_that_was_shown`, `..._pauses_for_a_reread` | They feed in the client's `State` and `Reread` | as strict, with test_told_states, in which a real client tells both. No test joins the two ends. A stale consent must still be refused |
 | test_page: `test_no_other_site_can_press_a_button`, the withdrawn model | A GET is redirected, and must still start nothing. The warning must outlast a restart | as strict, and stricter |
 | test_lessons: restarts and lost records | Their file is vouched for, and terms are in passes, with the same counts. A seeded test of lost records is new | stricter |
 | test_exclusions, test_dealt_withdrawals, test_folder_histories, test_reread_histories | Patches follow the code, and a mock clock is read once more | as strict. The old ones set `REST_A_LOOK = 0`, so only new ones try the look before each tensor |
@@ -417,14 +417,14 @@ Three testers read parts of the differences from f25bd8f3, at 9518be5e and 8d496
 
 | checker | what changed | verdict |
 |---|---|---|
-| `simulator/member`: waivers | A round's client half is waived, and may not be merged. Its server half must be in the sum, or lent | as strict outside rounds, and stricter on privacy. Slightly **looser** in that a lost loan still excuses a waiver |
+| `simulator/member`: waivers | A round's client half is waived, and may not be merged. Its server half must be in the sum, or on a loan that is still open | as strict outside rounds, and stricter on privacy |
 | `simulator/member`, `office`: feedback | A refresh no longer makes feedback fresh | stricter |
 | `simulator/referee` | A dismissed office's text need not be saved, and one that never came may leave a job incomplete | as strict: no older scenario dismisses, and "complete" still needs its work |
-| `simulator/tier`, `mixed` (new) | In seeds with arriving offices, any scoring resets the limit on a drain | **looser** than the other families: a scoring that never ends is not caught there. No older scenario is touched |
+| `simulator/tier`, `mixed` (new) | While offices keep arriving, for about the first 120 s of a fifth of its seeds, any scoring resets the limit on a drain | slightly **looser** than the other families, for a known issue that has an expected failure. No older scenario is touched |
 | `simulator/server`, `links`, `world`, `scenario` | Distances, late views, knocks, refused calls and orders | stricter. They draw nothing from an older seed |
 | `simulator/lifecycle/operator` | A recovery knows whose folders it was given, and may now be refused for silent servers | as strict. Any refusal was already accepted, and recovery must still succeed in the end |
 | `simulator/answers`, `rounds` | Offices send a census, and one of free-form chats vouches for none | as strict. No simulated office has both kinds of chat, or any that is not judged |
-| `benchmarks/record`: sums | No trip may wait in the export, and none in a checkpoint. Steps must fade as the momentum does. `locks.py` is gone | stricter on those. **Looser** in that SGD's checkpoints are exempt, only the last checkpoint and `seen/` are searched where every disk was, and anchors' parts may vanish at a checkpoint. It does not check the noise |
+| `benchmarks/record`: sums | No trip may wait in the export, and none in a checkpoint. Steps must fade as the momentum does. `locks.py` is gone | stricter on those, and it still searches every server's disk. **Looser** in that SGD's checkpoints are exempt, and anchors' parts may vanish at a checkpoint. It does not check the noise |
 | `benchmarks/record`: rounds | A round's client half must be waived, and never merged | as strict. All its chats are now vouched for, so no other kind meets a fault |
 | `benchmarks/record`: blackouts | They wait for any save, and not for a saved sum | slightly **looser**: under SGD, a blackout may now meet no waiting sum |
 | `benchmarks/record`: an office's counter | A new learner forgets the last one's gradients, after a false alarm in seed 902 | as strict: only a new learner sends `HeldOut` |
@@ -433,15 +433,15 @@ Three testers read parts of the differences from f25bd8f3, at 9518be5e and 8d496
 
 | test | what changed | verdict |
 |---|---|---|
-| test_system_mathematics, and the tests that use its reference | Both sides draw a known noise. The reference steps at the logged checkpoints, and four runs lost their deadlines | a little **looser**, at the same tolerance: the real noise is not run, and the reference follows the product's log |
-| test_system_epochs: too little text; test_replica: very little text | They want the offices' layers trained. The case of frozen servers and both resumes are gone | **looser**: noise would pass, and the frozen case is untested |
+| test_system_mathematics, and the tests that use its reference | Both sides draw a known noise, and the reference steps at the logged checkpoints | a little **looser**, at the same tolerance and deadlines: the real noise is not run, and the reference follows the product's log |
+| test_system_epochs: too little text; test_replica: very little text | They want the offices' layers trained, with the noise switched off, and with frozen servers too. The resumes went with the notice that they checked | stricter |
 | test_system_specialists: a merge waits for enough words | Too few words may now be stepped, but only at a checkpoint and with noise | as strict for the changed rule. It reads the log, where it read the export |
 | test_lagged_steps, test_step_size | A step is shortened and not deferred. The test of the whole rate in a flat direction is deleted | **looser** for learning, by design. The swing's factor of 3 is now against a step 2.2 times as long |
-| test_rounds: `..._only_do_harm...` | One round does the harm that two did | **looser**: harm that builds up over two rounds is not tried |
+| test_rounds: `..._only_do_harm...` | The same total harm comes in one round, or in two as before | stricter: it has both cases, and counts the rounds |
 | test_rounds: noise and contradiction | Exactly one round, not two, and both offices end as stuck | as strict, for a changed rule |
-| test_answers: seven tests of when rounds stop | Deleted, for test_round_gains | **looser** in three cases: a loss that falls again after a flat round, noisy labels whose loss falls, and an office that is undone after it had stopped |
+| test_answers: seven tests of when rounds stop | Deleted, for test_round_gains | **looser** in two cases, which are now expected failures: a loss that falls again after a flat round, and noisy labels whose loss falls |
 | test_answers: the others | States follow the census, unseen chats ask for no round, and a history keeps its last two checks | as strict, for changed rules |
-| test_policy | Terms are in passes, with four new tests | stricter on terms. **Looser** in that an office's own refusal of rounds beyond the job's, or under SGD, is untested |
+| test_policy | Terms are in passes, with four new tests. The refusal of rounds beyond the job's, or under SGD, moved to test_lessons | stricter |
 | test_lone_answers | 0.5.0's rule for holding out is back. Its tests of a grid and of long facts are expected failures, the first in test_vouching | **looser** than at f25bd8f3, for files that are not vouched for |
 | test_statements, and the tests of the guess in test_chat_table, test_marking and test_lessons | Deleted with the guess, for test_vouching | as strict for what the product still does |
 | test_system_answer_verdict, test_system_recital, test_system_feedback, test_compare_figures, test_scoring_memory | The free-form office must be named. New cases, and a figure under its new name | stricter |
@@ -458,7 +458,7 @@ The sections above list these as unchecked. The same independent checker has now
 | `taking_turns`: dawn (1c1a22ae) | After a hang, dawn no longer waits for an idle tier while nobody is awake | slightly **looser**: a tier that stays busy with no office used to hang the test. Saves and scorings are still awaited, and the faults and assertions are the same |
 | test_wire_fuzz: a bad frame (96272c2f) | One byte over the new largest frame, where it had 40,000 | stricter: it is at the very limit |
 | test_lanes: the pipe (6c365836) | Replaced by test_lane_process | stricter: both tensors cross to a real process, in more sizes, and its death is tried |
-| `benchmarks/record`: the fit of lags (63d38bec) | After seeds 25 and 26 failed, a better fit counts only if some other lag has a share of 0.1 or more | **looser**, slightly. One wrong lag has a share of 1, so it should still be caught. It was eased again after seed 27, as recorded above |
+| `benchmarks/record`: the fit of lags (63d38bec) | After seeds 25 and 26 failed, a better fit counts only if some other lag has a share of 0.1 or more | slightly **looser**, with good reason. A wrong lag has a share of 1, and [all 149 that were planted](records-under-faults.md) in seed 26 were still caught. It was eased again after seed 27, as recorded above |
 | test_kernels (b0756789) | In int8 the adapter's gradients may be off by 3%, not 1.5%. The test of overflow has a zero adapter, and leaves its gradients out | **looser** in both, and the second was not recorded. Two cases are new |
 | test_blocks (b0756789) | int8 layers may be off by 10%, not 8% | **looser** |
 | `benchmarks/pseudonyms/errors.json` (4d84f8fd, 6e80d1ca) | Needless replacements rose from 277 to 303 in TAB, 1,911 to 1,932 in WNUT, and 57 to 59 in both sets of lower-case notes. They fell from 21 to 20 in questions | **looser** on those. No count of misses rose |
