@@ -384,7 +384,7 @@ After that reading, no fault test was changed or deleted. In test_statements, wh
 
 ## With vouching, thin sums, and regroupings that wait for live servers
 
-Three testers read parts of the differences from f25bd8f3, at 9518be5e and 8d4963eb. An independent checker then read those of the fault tests, the simulator and `benchmarks/record` again, up to 643f6aaf, and these are the checker's verdicts. None of the four wrote any of it. Several tests that were found looser were made strict again, and each row is of the last state. The tests were read and not run, but where a row gives a measurement. New tests have no row unless they were eased later.
+Three testers read parts of the differences from f25bd8f3, at 9518be5e and 8d4963eb. An independent checker then read those of the fault tests, the simulator and `benchmarks/record` again, up to 898192da, and these are the checker's verdicts. None of the four wrote any of it. Several tests that were found looser were made strict again, and each row is of the last state. The tests were read and not run, but where a row gives a measurement. New tests have no row unless they were eased later.
 
 ### Fault tests
 
@@ -405,6 +405,7 @@ Three testers read parts of the differences from f25bd8f3, at 9518be5e and 8d496
 | test_waiting_merges, test_salvaging, test_widening: `has_stepped` | Deleted with that property | as strict |
 | test_recovery: `..._server_that_was_down_stays...` (xfail) | It had two servers, and saves with one holder, which no tier makes. Its successor has five and three, and wants a refusal that names the silent ones, then both cures | as strict, and it passes. Two histories still cannot be joined, so `--checkpoint` gives that work up, as asked |
 | test_former_registry: `test_a_move_keeps_a_step_back...` | The old registry must be unchanged but for its owner, which the next test checks | as strict |
+| test_lasting_facts (new, then changed) | After a step back, a finding of recital in a later checkpoint must hold the model at once | stricter |
 | test_last_release | It upgrades from 0.5.0 as well as 0.4.0 | stricter |
 | test_failover, test_sick_servers | Views name the live servers, and one test gives servers up through `Muster`. `..._do_not_outnumber_a_leader` renews its view before its poll | as strict: an old view now ends the lead, which has its own test |
 | test_page: `test_consent_is_only_to_the_job_that_was_shown`, `..._pauses_for_a_reread` | They feed in the client's `State` and `Reread` | as strict, with test_told_states, in which a real client tells both. No test joins the two ends. A stale consent must still be refused |
