@@ -465,3 +465,5 @@ The sections above list these as unchecked. The same independent checker has now
 | `benchmarks/pseudonyms/errors.json` (4d84f8fd, 6e80d1ca) | Needless replacements rose from 277 to 303 in TAB, 1,911 to 1,932 in WNUT, and 57 to 59 in both sets of lower-case notes. They fell from 21 to 20 in questions | **looser** on those. No count of misses rose |
 | test_answers (a622571d to daea5802) | Near misses among free-form answers ask for a round, and four tests are new | stricter, for a changed rule |
 | `places-0.3.0.txt` (37dc5a19) | Two fields are renamed, in the same places | as strict |
+
+After that reading, test_salvage's first limit, of 60 s on seed 0, came back as an expected failure, since the system should meet it again. It uses the checked test's scene, and has had no check of its own.

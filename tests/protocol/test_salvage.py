@@ -210,6 +210,12 @@ def test_survivors_keep_their_work_while_the_start_is_scored_and_the_start_gets_
     assert min(seconds) <= 60 and max(seconds) < 120
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the third office misses a scoring")
+def test_after_a_death_three_slow_offices_have_scored_the_start_within_a_minute():
+    if until_three_have_scored_the_start(seed=0) > 60:
+        raise TimeoutError
+
+
 def until_three_have_scored_the_start(seed):
     scorers = tuple(OfficeSpec(f"client-{n}", 10**4, 1, rtt=8 if n else 0.1) for n in range(4))
     world = run(World(Scenario(JOB, scorers, 4, seed=seed)), 8)
