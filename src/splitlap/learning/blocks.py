@@ -208,17 +208,21 @@ class ServerBlock:
         graph: Graph | None = None,
         need_weights: bool = True,
         witness: Callable[[Tensor], None] | None = None,
+        only: Callable[[Tensor], Tensor] | None = None,
     ) -> tuple[Tensor | None, Tensor]:
         """The summed flat gradient and the gradients of the activations.
 
         With `expected_sent`, m of the outputs as the client decoded them, `gradients` is first
         refreshed to what the client would have returned for this pass's own outputs.
         `witness` is shown the gradient as autograd gave it, before anything is done with it.
+        `only` first takes from it the part that is being trained.
         """
         graph = graph or self.trace(weights, activations)
         gradients = self.refresh(graph.outputs.detach(), gradients, mask, expected_sent)
         flat, returned = graph.backward(gradients, need_weights)
         assert returned is not None
+        if only and flat is not None:
+            flat = only(flat)
         if witness and flat is not None:
             witness(flat)
         return flat, returned

@@ -275,10 +275,13 @@ def _rate_when_fresh(job: Job, facts: Facts) -> float:
 
 
 def _reach(job: Job, facts: Facts) -> float:
-    """Returns how many times lower a rate the job's rank wants. See journal/rank.md."""
-    rank: float = job.model.rank
-    if rank <= WIDEST_RANK * facts.width:
-        rank = min(rank, FULL_RANK * facts.width)
+    return reach(job.model.rank, facts.width)
+
+
+def reach(rank: float, width: int) -> float:
+    """Returns how many times lower a rate that rank wants. See journal/rank.md."""
+    if rank <= WIDEST_RANK * width:
+        rank = min(rank, FULL_RANK * width)
     return sqrt(max(1, rank / RATE_RANK))
 
 

@@ -10,6 +10,7 @@ import torch
 
 from splitlap.errors import UserError
 from splitlap.job import Job, keeping_replay, require_resumable, with_rank
+from splitlap.learning.first_ranks import FirstRanks, ranks_of_round
 from splitlap.learning.layout import Layout, Learnt
 from splitlap.learning.model import Shape, describe, initial_weights
 from splitlap.learning.model_files import has_digest
@@ -24,6 +25,7 @@ from splitlap.server.member import Member
 from splitlap.server.peers import Begin
 from splitlap.server.remains import Remains
 from splitlap.server.replica import Replica
+from splitlap.server.round_replica import RoundReplica
 from splitlap.server.salvaging import Salvaged, fit_to_save
 from splitlap.server.widening import widened
 from splitlap.server.worker import Item, Sizes, Task
@@ -137,10 +139,7 @@ class Engine:
             start, to_save = await asyncio.to_thread(fit_to_save, *given)
         self.lanes.forget_pace()  # a pause or a drain's last passes may have set it
         self.remains.free()
-        block = self.shape.server, job, collective, start.server, start.optimizer
-        replica = await asyncio.to_thread(
-            Replica, *block, upgraded=begin.upgraded, current=begin.current
-        )
+        replica = await asyncio.to_thread(self._replica, begin, start, collective)
         self.anchors.code_by(job.wire)
         self.anchors.generation = begin.generation
         parts = self.sizes, replica, self.lanes, self.anchors
@@ -174,6 +173,12 @@ class Engine:
             next(iter(begin.members)),
         )
         return member
+
+    def _replica(self, begin: Begin, start: Contents, collective: Collective) -> Replica:
+        layout, block = self.shape.server, (begin.job, collective, start.server, start.optimizer)
+        if begin.is_round and begin.current and (ranks := ranks_of_round(begin.job, layout)):
+            return RoundReplica(FirstRanks(layout, ranks), *block, self.shape.width)
+        return Replica(layout, *block, upgraded=begin.upgraded, current=begin.current)
 
     def at_barrier(self, member: Member, record: Record) -> Contents:
         assert member.at_barrier is not None

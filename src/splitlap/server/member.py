@@ -48,6 +48,7 @@ from splitlap.server.poller import Poller
 from splitlap.server.reference import Reference
 from splitlap.server.release import Release
 from splitlap.server.replica import Replica
+from splitlap.server.round_replica import RoundReplica
 from splitlap.server.salvaging import (
     AtMerge,
     Salvaged,
@@ -117,7 +118,8 @@ class Member:
         self._learnt_size, self._cut_of = self._learnt.layout.size, cache(begin.job.cut_of)
         saved = len(start.client) + len(start.server)
         self.costs = lanes.fitted(sizes.costs(self._learnt_size, lanes.count, saved))
-        self._sum = lanes.open_sum(len(start.server), begin.job)
+        self._sum = lanes.open_sum(len(replica.weights), begin.job)
+        self._ranks = replica.ranks.ranks if isinstance(replica, RoundReplica) else 0
         self.log, self.to_leader, self._earlier, self._room = log, to_leader, earlier, room
         block = self._whole_block(start)
         self.shard = Shard(
@@ -127,7 +129,7 @@ class Member:
         self._trip_costs = deque([1.0], RECENT_TRIPS)  # in whole micro-batches, as lanes count
         self.poller = Poller(self._poll)
         self.at_barrier: asyncio.Future[AtBarrier] | None = None
-        self._weights = {start.record.version: self._for_passes(start.client, replica.weights)}
+        self._weights = {start.record.version: self._for_passes(start.client, self._server_block())}
         base, since = salvaged or (start, None)
         self.salvage = since.record if since else None
         if since:
@@ -543,7 +545,7 @@ class Member:
         return Item(activation, cut=own.layers, cost=cost, weight=weight)
 
     def _pass(self, task: Task, weights: Tensor) -> "asyncio.Future[Done]":
-        task = replace(task, calmest=self.shard.desk.plan.calmest)
+        task = replace(task, calmest=self.shard.desk.plan.calmest, ranks=self._ranks)
         if any(item.reference for item in task.items):
             return asyncio.ensure_future(self._reference.beside(self.lanes.run, task, weights))
         return self.lanes.run(task, weights)
@@ -630,7 +632,7 @@ class Member:
         cut = self.job.model.frozen_layers or item.cut
         item = replace(item, mask=anchor.mask, output=anchor.target, weight=1, cut=cut)
         task = Task("anchor" if isinstance(work, s.AnchorPass) else "target", [item])
-        running = self.lanes.run(task, self._weights[work.version])
+        running = self._pass(task, self._weights[work.version])
         self.poller.watch(running, partial(self._anchor_finished, work))
 
     def _anchor_finished(self, work: s.TargetPass | s.AnchorPass, done: Done) -> None:
@@ -723,7 +725,10 @@ class Member:
         return self._shared.result().held
 
     def _server_block(self) -> Tensor:
-        return self.replica.weights
+        weights = self.replica.weights
+        if isinstance(self.replica, RoundReplica):
+            return self.replica.whole(weights, weights[:0])
+        return weights
 
     def _step_server(self, terms: list[Term], close: t.Close) -> Tensor:
         """Steps the server block, and returns the weights that it stepped from."""
@@ -745,6 +750,9 @@ class Member:
         """Returns the new weights, and adds the last step once more if their gradients may lag."""
         before, weights = stepped_from.result(), self.replica.weights
         client = shared.result() if self.job.model.serves_shared_block else weights[:0]
+        if isinstance(self.replica, RoundReplica):
+            ahead = before.lerp(weights, 2) if self.shard.pipeline.max_lag else weights
+            return self.replica.whole(ahead, client)
         if not self.shard.pipeline.max_lag:
             return self._for_passes(client, weights)
         both = empty_beside(weights, len(client) + len(weights))
@@ -903,7 +911,7 @@ class Member:
         if keeping.gathers:
             moments = server.own_part() if self._gathers_beside else self._state(server)
         unstepped = {} if keeping.awaits_moments else server.unstepped_state()
-        return Taken(server.weights, unstepped, moments)
+        return Taken(self._server_block(), unstepped, moments)
 
     @property
     def _gathers_beside(self) -> bool:

@@ -54,6 +54,7 @@ class Begin(Message, frozen=True):
     salvage: f.Salvage | None = None  # work since `start`, from which it goes on
     next_checkpoint: int = 0
     current: bool = False  # see `Rollout.is_current`. If so, every node has the newest formats
+    is_round: bool = False
 
 
 class Sealed(Message, frozen=True):

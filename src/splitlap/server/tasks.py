@@ -41,6 +41,7 @@ class Task(Struct, array_like=True):
     draft: bool = False
     screened: bool = True  # all but the made-up tensors of a timing
     calmest: float = math.inf  # the tier's: see `screening.Calmest`
+    ranks: int = 0  # if any, its gradient has only so many of the server block's first ranks
 
 
 class Done(Struct, array_like=True):
