@@ -478,13 +478,15 @@ def test_a_running_office_sees_a_move_though_a_larger_file_takes_its_place(
     assert not ExclusionWatch(after.manifest, data, ["SEALED"]).finds_any()
 
 
-def test_a_file_that_is_shortened_stays_though_its_backup_is_excluded(data, start, caplog):
+def test_what_only_an_excluded_backup_still_has_is_withdrawn(data, start, caplog):
     write(data, {"Müller/c.txt": SHARED})
     before = start("SEALED", "*.bak")
     sleep(TICK)
     (data / "Müller/c.txt").rename(data / "Müller/c.bak")
     write(data, {"Müller/c.txt": SHARED[:20], "SEALED/c.txt": "Other."})
-    assert start("SEALED", "*.bak").manifest == before.manifest
+    after = start("SEALED", "*.bak").manifest
+    assert after.report.read.keys() == before.report.read.keys() - {"Müller/c.txt"}
+    assert after.training.tokens + after.held_out.tokens < before.manifest.training.tokens
     assert "Gone" not in caplog.text
 
 

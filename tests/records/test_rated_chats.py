@@ -528,11 +528,47 @@ def test_prose_and_answers_beside_a_note_are_named():
     assert read(faq, name="a.csv", columns=["Notes"]) == ([], [], ["answer"])
 
 
-@pytest.mark.xfail(strict=True, reason="an export's own flags, such as `pinned`, look the same")
+@pytest.mark.parametrize("name", ["a.jsonl", "a.csv"])
+def test_a_verdict_in_any_words_holds_back_only_the_row_that_it_is_against(name):
+    verdicts = dict.fromkeys(["partner_agrees", "Verified?", "signedOffByLawyer", "keep"], True)
+    verdicts |= dict.fromkeys(["lawyer_objects", "answer is invalid", "notConfirmed"], False)
+    for field, praise in verdicts.items():
+        learnt, (reason,), _ = read(PAIR | {field: not praise}, name=name)
+        assert not learnt and reason.startswith(UNCLEAR), field
+        assert read(PAIR | {field: praise}, name=name)[:2] == ([WRONG], []), field
+    facts = dict.fromkeys(["pinned", "billable", "fee_agreed", "id_verified", "Trust"], False)
+    assert read(PAIR | facts, name=name)[:2] == ([WRONG], [])
+    assert read({"notes": LEASE, "Disputed": "Yes"}, name=name)[:2] == ([LEASE], [])
+
+
+@pytest.mark.parametrize(
+    ("remark", "answer"),
+    [
+        ("Too blunt for this client.", "Too late: the limit ran out in May."),
+        ("Should mention the deposit.", "Should you miss it, apply for relief."),
+        ("Wrong deadline.", "Wrongful dismissal goes to the tribunal."),
+        ("The reply misses the point.", "The reply is due in 21 days."),
+        ("Add a disclaimer.", "Add the guarantor as a party."),
+        ("This isn\u2019t accurate.", "It is wrong to withhold wages."),
+        ("Please rephrase.", "Please bring your passport."),
+        ("The bot made up this case.", "We do not take such a case."),
+    ],
+)
+def test_a_remark_is_no_better_answer_and_an_answer_that_opens_like_it_is(remark, answer):
+    learnt, (reason,), _ = read(PAIR | {"correction": remark})
+    assert not learnt and reason.startswith(f"{UNCLEAR}, `correction`")
+    assert read(PAIR | {"correction": remark, "label": False})[0] == [f"-{WRONG}"]
+    assert read(PAIR | {"correction": answer})[0] == [f"{answer} > {WRONG}"]
+    assert read({"prompt": "Due?", "chosen": remark, "rejected": WRONG})[0] == [
+        f"{remark} > {WRONG}"
+    ]
+
+
+@pytest.mark.xfail(strict=True, reason="a fact of the matter, such as `billable`, looks the same")
 def test_a_no_under_any_name_holds_its_row_back():
-    assert not read(PAIR | {"partner_agrees": False})[0]
+    assert not read(PAIR | {"would_send": False})[0]
 
 
-@pytest.mark.xfail(strict=True, reason="only its sense tells a remark from an answer")
+@pytest.mark.xfail(strict=True, reason="the same words could be the answer")
 def test_any_remark_under_correction_holds_its_row_back():
-    assert not read(PAIR | {"correction": "Too blunt for this client."})[0]
+    assert not read(PAIR | {"correction": "Ask for the lease first."})[0]

@@ -44,7 +44,7 @@ class Rereads(Struct, frozen=True):
     withdrawn: Ranges = Ranges()
     parts: Parts = Parts()
     pending: Added = 0  # roughly, of text that it is still preparing; they have no numbers yet
-    overflow: Added = 0  # withdrawals for which `digests` had no room
+    overflow: Added = 0  # withdrawals that have no place in `digests`
 
     @property
     def was_reread(self) -> bool:

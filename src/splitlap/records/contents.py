@@ -42,6 +42,7 @@ from splitlap.records.presence import (
     is_stale_link,
     is_within,
     path_of,
+    top_of,
 )
 from splitlap.records.report import Report, some
 from splitlap.records.tree import Marks
@@ -167,6 +168,7 @@ class Contents(msgspec.Struct):
     unread: set[str] = field(default_factory=set)  # files and folders that are `Listed.missed`
     awaited: set[str] = field(default_factory=set)  # the files that all pending text waits for
     # By piece: the place of the reread that last erased it, and its rows `among_training`.
+    # The withdrawals that count as no reread have the places -1, -2 and so on.
     erased: dict[bytes, tuple[int, set[int]]] = field(default_factory=dict)
     names: set[bytes] = field(default_factory=set)  # keys of listed ones that no document shows
     recalled: set[bytes] = field(default_factory=set)  # pieces to prepare again, if never learnt
@@ -279,7 +281,7 @@ class Contents(msgspec.Struct):
 
         Text that is owed and was not found stays so while a file that may hold it cannot be read.
         """
-        if not is_rest and self.top != (top := os.fsencode(os.path.abspath(data))):
+        if not is_rest and self.top != (top := top_of(data)):
             self.mounts -= {TOP} if self.top else set()  # another folder is no share that is down
             self.top = top
         files, held, away = dict(listed.files), dict(found), self._away(data, listed, report)
@@ -349,9 +351,10 @@ class Contents(msgspec.Struct):
         files = dict.fromkeys(last.expected) | last.files
         closed = {name.rstrip("/") for name in report.excluded}
         filled = {x for name in files.keys() & self.files.keys() for x in folders_of(name)}
+        mounts = last.mounts if last.top == self.top else last.mounts - {TOP}
         unmounted = {
             name
-            for name in (places & last.mounts).difference(report.mounts, filled, [TOP])
+            for name in (places & mounts).difference(report.mounts, filled)
             if os.path.isdir(path_of(name, data)) and not is_within(name, closed)
         }
         for name in sorted(places.intersection(report.bare_folders) | unmounted):

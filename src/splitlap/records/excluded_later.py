@@ -1,9 +1,9 @@
 """Finds the text that was excluded after a snapshot took it. It opens no excluded file.
 
 1. A file is in doubt if a pattern names its place, or if a closed file may be it. For one that has
-   gone, that is any that has come or changed. For one whose place another has taken, as in an
-   editor's save, it is any of its format that has come. One that was written over has not moved,
-   and one that is out of sight has not gone. What leaves none of a file's lines is no save.
+   gone, that is any that has come or changed. For one whose place another has taken, it is any of
+   its format that has come: an editor's save is not told from a move. A closed folder that cannot
+   be listed may have any. One that was written over has not moved, nor has one out of sight gone.
 2. Of the text of such a file, only that stays which a kept file holds now. What one that is
    out of sight may hold goes too, and is prepared again once that is back. So is what kept
    mail quotes of a message, unless it has the very same lines. Those stay.
@@ -19,7 +19,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from splitlap.host import birth, stat
+from splitlap.host import stat
 from splitlap.records.contents import Contents, Listing, Withdrawal, stamp_of
 from splitlap.records.exclusions import IGNORE_FILE, Exclusions
 from splitlap.records.folder import list_files
@@ -27,11 +27,11 @@ from splitlap.records.formats.readers import reader
 from splitlap.records.kept_files import KeptFiles, quoters
 from splitlap.records.presence import Files, Look, path_of, size_and_time
 from splitlap.records.report import Report, some
-from splitlap.records.saves import SAVE_SECONDS, was_moved, was_saved_with
 from splitlap.records.snapshot_file import Manifest
 from splitlap.records.tree import Seen, Tree
 from splitlap.text import printable
 
+SAVE_SECONDS = 1  # an editor may take so long, and leave the file's place empty meanwhile
 REST_A_LOOK = 50  # looks at the whole folder take a fiftieth of the time
 HOLD_FILE = ".splitlap-dealing"  # in the folder of a run's client, while the run may rewrite it
 DEALT_AGAIN = ".splitlap-dealt-again"  # likewise, once the run has put text there in a new shape
@@ -216,7 +216,7 @@ class Search:
             self.follow(dict(self.seen))
             found = self.judge(self.doubted())
             if found and not self._unseen:
-                found = found._replace(settled={x for path in closed for x in self._arrival(path)})
+                found = found._replace(settled={self._arrival(*each) for each in closed.items()})
         if not found:
             self._name_deleted()
         return found
@@ -259,36 +259,22 @@ class Search:
 
     def _supplanted(self) -> Iterator[str]:
         """Yields the changed files that may lie in a closed place, with another in their own."""
-        tree, marks = self._tree, self._listing.marks
+        tree, marks = self._tree, self._listing.marks or set()
         kept = {seen.inode for seen in tree.open_files()} if self.altered else set()
-        new = {path: x.stamp for path, x in self._newly_closed().items() if x.inode not in kept}
-        stamps = {(reader(path.name), stamp) for path, stamp in new.items()}
-        edited = [path for path, stamp in new.items() if stamp not in self._known]
-        edited = [path for path in edited if tree.identity(path) not in (marks or ())]
-        names, kinds = {x.name for x in edited}, {reader(x.name) for x in edited}
-        births = [(reader(path.name), birth(str(path))) for path in edited]
-        come = {reader(x.name) for x in edited if marks is not None and self._has_come(x, marks)}
+        new = {path: x for path, x in self._newly_closed().items() if x.inode not in kept}
+        stamps = {(reader(path.name), x.stamp) for path, x in new.items()}
+        edited = (each for each in new.items() if each[1].stamp not in self._known)
+        come = {reader(path.name) for path, x in edited if self._arrival(path, x) not in marks}
+        is_blind = any(x.is_shut for x in new.values())
         for name in self.altered:
-            path, stamp = self._paths[name], self._stamps[name]
-            kind, backup = reader(path.name), path.with_suffix(".bak")
-            rivals = (x for x in edited if reader(x.name) == kind)
-            is_vouched = size_and_time(backup) == stamp and was_saved_with(path, backup, rivals)
-            was_here = (tree.mark(path, born) in (marks or ()) for x, born in births if x == kind)
-            may_be_edited = path.name in names or kind in come or any(was_here)
-            is_new = kind in kinds and tree.identity(path) not in (marks or ())
-            if (not is_vouched and ((kind, stamp) in stamps or (may_be_edited and is_new))) or (
-                is_new and marks is not None and self._kept.is_another(name, path)
-            ):
+            path, kind = self._paths[name], reader(self._paths[name].name)
+            is_another = (is_blind or kind in come) and tree.identity(path) not in marks
+            if is_another or (kind, self._stamps[name]) in stamps:
                 yield name
 
-    def _has_come(self, path: Path, marks: set[bytes]) -> bool:
-        """Tells whether a closed file is in a new place, or was moved over the one that had it."""
-        places = self._arrival(path)
-        return places[0] not in marks or (places[1] not in marks and was_moved(path))
-
-    def _arrival(self, path: Path) -> tuple[bytes, bytes]:
-        """Marks a closed file's place, and that very file's coming there."""
-        return self._tree.mark(path), self._tree.mark(path, "came", birth(str(path)))
+    def _arrival(self, path: Path, seen: Seen) -> bytes:
+        """Marks a closed file's coming to its place. With no time of birth, any change is one."""
+        return self._tree.identity(path) or self._tree.mark(path, seen.stamp)
 
     def _newly_closed(self) -> dict[Path, Seen]:
         """Finds those that have come or changed. A listing with no marks goes by their times."""
@@ -296,7 +282,7 @@ class Search:
         return {
             path: seen
             for path, seen in self._tree.files(closed=True)
-            if since is None or seen.stamp[1] > since or seen.stamp in self._known
+            if since is None or seen.stamp[1] > since or seen.stamp in self._known or seen.is_shut
         }
 
     def _is_new(self, path: str, stamp: tuple[int, int], version: bytes) -> bool:

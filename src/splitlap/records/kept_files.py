@@ -17,8 +17,6 @@ from splitlap.records.quotations import quoted_by
 from splitlap.records.report import Report
 from splitlap.records.rewrapping import Wrappings
 
-OF_ONE_LINE = 3  # digests: the document's, the line's and its setting's
-
 
 class KeptFiles:
     """Reads each version of a file once, and none whose bytes the listing has."""
@@ -41,16 +39,6 @@ class KeptFiles:
             known = self._listed.keys() | self._read.keys()
             self._take({name: files[name] for name in stamps if stamps[name].digest not in known})
         return {name: (x, own) for name, x in stamps.items() if sought & (own := self._held(x))}
-
-    def is_another(self, name: str, path: Path) -> bool:
-        """Tells whether a file of several lines now has text, and none of those."""
-        if not (stamp := stamp_of(path, self._stamps.get(name))):
-            return False
-        self._stamps[name] = stamp
-        if stamp.digest not in self._listed and stamp.digest not in self._read:
-            self._take({name: path})
-        then, now = self._listing.held_by(name), self._held(stamp)
-        return len(then) > OF_ONE_LINE and bool(now) and then.isdisjoint(now)
 
     def _held(self, stamp: Stamp) -> set[bytes]:
         if stamp.digest in self._listed:

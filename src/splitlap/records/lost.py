@@ -51,7 +51,7 @@ def lost(
         places = (place(account.per_epoch, seq) for seq in account.saved)
         saved = Ranges.of(index for epoch, index in places if not epoch)
         forerunners = (*copy.forerunners, Forerunner(replace(copy, forerunners=()), saved))
-        is_old = len(copy.rereads) < len(rereads.digests)
+        is_old = len(copy.rereads) < len(rereads.digests) or copy.overflow < rereads.overflow
         is_blind = is_old or copy.is_blind or copy.is_overtaken(account)
     if is_blind and not may_repeat:
         raise UserError(TOO_MANY_PASSES.format(passes, limit))

@@ -94,6 +94,10 @@ def path_of(name: str, data: Path) -> Path:
     return data / (name if plain == name or os.path.lexists(data / name) else plain)
 
 
+def top_of(data: Path) -> bytes:
+    return os.fsencode(os.path.abspath(data))
+
+
 def size_and_time(path: Path) -> tuple[int, int] | None:
     try:
         seen = path.stat()

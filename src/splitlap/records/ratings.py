@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 from splitlap.records.document import Unusable, tidy
 from splitlap.records.fields import DEEPEST, Row, first_of, is_filled, named, unpacked
+from splitlap.records.remarks import is_remark
 
 UNCLEAR = "has a rating or a mask that is not understood"  # begins that reason
 
@@ -45,6 +46,8 @@ class Kind(Enum):
     SUSPECT = auto()  # may be a rating, whatever it holds
     SUSPECT_SWITCH = auto()  # may be one, if it holds a yes or a no
     SUSPECT_FLAG = auto()  # likewise, but beside a note it is a fact of the matter
+    ASSENT = auto()  # such a flag, of which only a no may be against the answer
+    DISSENT = auto()  # or only a yes
     STATE = auto()  # most often about something else
     OTHER = auto()
 
@@ -60,11 +63,23 @@ FLAG_KINDS = {  # what true and false mean
     Kind.OBJECTION: (Rating.OFF, Rating.PLAIN),
     Kind.SWITCH: (Rating.PLAIN, Rating.OFF),
 }
-BY_THEIR_FLAGS = Kind.SUSPECT_SWITCH, Kind.SUSPECT_FLAG
+FACTS_OF_A_NOTE = {Kind.SUSPECT_FLAG: (0, 1), Kind.ASSENT: (0,), Kind.DISSENT: (1,)}
+HELD_BY = FACTS_OF_A_NOTE | {Kind.SUSPECT_SWITCH: (0, 1)}  # the flags that hold a row back
 AGAINST = {Rating.BAD, Rating.DOUBTED, Rating.OFF}
 WHOSE, ANSWER = "(?:user|human|overall|final|my)?", "(?:answer|response|reply)"
 IS = f"{WHOSE}{ANSWER}?(?:is|was)?"
 LEARNING = "(?:train|learn|fine.?tune?)(?:ing)?(?:on)?"
+JUDGE = "partner|lawyer|attorney|solicitor|reviewer|supervisor|expert|human|qa|qc|sme"
+ABOUT = rf"(?:{JUDGE}|{ANSWER}|is|was|by|[\W_])*"
+FOR = (
+    "(?:agree|concur|confirm|endorse|validate|verifie|clear|check)(?:e?d|s)?|checks.?out|valid"
+    "|vetted|sign(?:ed)?.?off|keep|used|sound|safe|happy|pleased|reliable|trust(?:ed|worthy)|true"
+    "|truthful|ok(?:ay)?|relevant|grounded|solved|fits|makes.?sense|qa|qc"
+)
+CONTRA = (
+    "(?:object|dispute|challenge|complain|discard)(?:e?d|s)?|false|harmful|nonsense|misleading"
+    "|needs.?(?:re)?work"
+)
 # Whole names, without what parts their words.
 KNOWN = {
     f"{WHOSE}(?:{ANSWER}|star|quality|feedback)?(?:rating|score|feedback|quality)": Kind.SCALE,
@@ -99,16 +114,13 @@ SUSPECTED = {
     rf"(?:(?<![a-z])|for){LEARNING}(?![a-z])": Kind.SUSPECT_SWITCH,
     r"wrong(?!ful)|bad(?![go])|good(?!s|will)|error|mistake|poor|usable|useless|outdated|approved"
     r"|accepted|(?<![a-z])(?:is|has)?(?:pass(?:ed)?|invalid|fix)\Z": Kind.SUSPECT_FLAG,
+    # A verdict with no subject but the answer or its judge. In `fee_agreed` it is a fact.
+    rf"\A{ABOUT}(?:{FOR}){ABOUT}\Z": Kind.ASSENT,
+    rf"\A{ABOUT}(?:(?:not?|un|i[nr]|dis)[\W_]?(?:{FOR})|{CONTRA}){ABOUT}\Z": Kind.DISSENT,
     r"status|verdict|review|evaluation|judge?ment|rejected": Kind.STATE,
 }
 # An object of another name, such as `toxicity`, may turn round what its `label` means.
 HOLDERS = re.compile(r"meta(?:data)?|extra(?:_info)?|info|data|annotations?|user|human|\(outer\)")
-# A correction with no other word is a remark on the answer.
-REMARK = re.compile(
-    r"\b(?:n\W?a|nil|none|not?|ok(?:ay)?|fine|good|correct(?:ions?)?|right|same|agreed?|approved"
-    r"|(?:un)?change[ds]?|errors?|issues?|needed|required|necessary|applicable|tb[acd]|x|lgtm|see"
-    r"|above|below|looks|seems|all|answer|the|this|that|it|is|are|as|to|me)\b|\W"
-)
 EXPLICIT = "label", "kto_tag"  # one that is true settles a score or a remark beside it
 ROW_WEIGHTS = "weight", "train", "loss_weight", "sample_weight"
 # A table's `loss` or `training` may be about something else.
@@ -165,7 +177,7 @@ def correction_in(fields: Row, answer: str) -> Any:
 def unclear(field: str) -> Unusable:
     cure = "name it `label` and write true or false there, or rename it if it rates nothing"
     if kind_of(field) is Kind.CORRECTION:
-        cure = "write the whole answer there as a sentence, or leave it empty"
+        cure = "it reads as a remark, so empty it, or give both answers as `chosen` and `rejected`"
     return Unusable(f"{UNCLEAR}, `{field[:60]}`; {cure}")
 
 
@@ -179,9 +191,7 @@ def marks(fields: Row, answer: str = "", depth: int = 0) -> Iterator[Mark]:
     )
     for field, rating in found:
         if is_praised and rating is Rating.BAD and kind_of(field) is Kind.CORRECTION:
-            yield Mark(
-                field, Rating.UNCLEAR
-            )  # it may be a grader's key, or the same in other words
+            yield Mark(field, Rating.UNCLEAR)  # a grader's key, or the same in other words
         elif rating is not Rating.NONE:
             yield Mark(field, rating)
 
@@ -189,7 +199,7 @@ def marks(fields: Row, answer: str = "", depth: int = 0) -> Iterator[Mark]:
 def may_rate_a_note(name: str, value: Any) -> bool:
     """A case list has such columns as Bad Debt, and such values as "Bad"."""
     is_word = isinstance(value, str) and _word(value) in ("bad", "wrong", "incorrect")
-    return kind_of(name) is not Kind.SUSPECT_FLAG and not (is_word and kind_of(name) is Kind.OTHER)
+    return kind_of(name) not in FACTS_OF_A_NOTE and not (is_word and kind_of(name) is Kind.OTHER)
 
 
 @lru_cache(maxsize=1024)
@@ -242,8 +252,8 @@ def _correction(value: Any, answer: str) -> Rating:
         if given is None:
             return Rating.UNCLEAR
         return Rating.PLAIN if given == _number(word) else Rating.BAD
-    is_remark = not REMARK.sub("", word) or PRAISE.fullmatch(word) or BLAME.fullmatch(word)
-    return Rating.UNCLEAR if is_remark else Rating.BAD
+    is_verdict = PRAISE.fullmatch(word) or BLAME.fullmatch(word)
+    return Rating.UNCLEAR if is_verdict or is_remark(word) else Rating.BAD
 
 
 def _beside(answer: str, kind: Kind, word: str) -> Rating:
@@ -263,8 +273,8 @@ def _rating(kind: Kind, word: str) -> Rating:
     if word in NOTHING or word == "none":
         return Rating.PLAIN if kind in FLAG_KINDS else Rating.NONE
     if kind not in FLAG_KINDS:
-        is_flag = number in (0, 1) or word == "x"
-        if kind in (Kind.MASK, Kind.SUSPECT) or (is_flag and kind in BY_THEIR_FLAGS):
+        is_held = kind in HELD_BY and (number in HELD_BY[kind] or word == "x" or word in CROSSES)
+        if kind in (Kind.MASK, Kind.SUSPECT) or is_held:
             return Rating.UNCLEAR
         is_blamed = BLAME.fullmatch(word) or (leaning is False and kind is not Kind.OTHER)
         return Rating.DOUBTED if is_blamed else Rating.NONE

@@ -143,7 +143,10 @@ class Earlier:
         )
 
     def write_without(self, change: Withdrawal, writer: Writer, tokeniser: Tokeniser) -> None:
-        """Writes the snapshot as a reread would if only that text had gone."""
+        """Writes the snapshot as a reread would if only that text had gone.
+
+        It counts as one only if it is a job's first, or if text is then to be added.
+        """
         old, report = self.manifest, self.manifest.report
         self.contents.withdraw(change)
         self.doubted, self.unsure = change.lost | change.unsure, change.unsure
@@ -154,14 +157,17 @@ class Earlier:
             read={name: each for name, each in report.read.items() if name not in files},
             skipped={name: each for name, each in report.skipped.items() if name not in files},
             excluded=[*report.excluded, *sorted(files)],
-            replaced=report.replaced and {},
         )
         adds = bool(self.contents.recalled or change.dealt or old.pending)  # in one more reread
-        if len(old.rereads) + adds >= MOST_REREADS:  # text can still go, though none comes back
-            full = replace(copied, report=report, erasures=old.erasures, overflow=old.overflow + 1)
-            writer.finish(full, self.contents)
+        only_erases = copied.erasures != old.erasures and not adds
+        if (only_erases and old.was_reread) or len(old.rereads) + adds >= MOST_REREADS:
+            erased, overflow = self.contents.erased, old.overflow + 1
+            own = {name: rows for name, (at, rows) in erased.items() if at == len(old.rereads)}
+            erased |= {name: (-overflow, rows) for name, rows in own.items()}
+            uncounted = replace(copied, report=report, erasures=old.erasures, overflow=overflow)
+            writer.finish(uncounted, self.contents)
             return
-        nothing = Part(0, 0, 0)
+        nothing, report.replaced = Part(0, 0, 0), report.replaced and {}
         new = replace(
             old, digest=writer.digest(old.recipe, nothing), training=nothing, report=report
         )

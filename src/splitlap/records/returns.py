@@ -32,29 +32,32 @@ def read_ledgers(job_dir: Path) -> dict[str, Ranges]:
 
 def note_ledger(job_dir: Path, manifest: Manifest, account: Account) -> None:
     """Takes the account with which the servers have welcomed that snapshot."""
-    if not manifest.erasures:
-        return
     ledgers = read_ledgers(job_dir)
-    if new := {manifest.rereads[at] for at in manifest.erasures} - ledgers.keys():
+    if new := {*_erasures(manifest).values()} - ledgers.keys():
         ledgers |= dict.fromkeys(new, account.server_set)
         with suppress(OSError):
             write_file(job_dir / LEDGERS, encode_sealed(Ledgers(ledgers)))
 
 
 def lacks_ledger(job_dir: Path, manifest: Manifest) -> bool:
-    ledgers = read_ledgers(job_dir)
-    return any(manifest.rereads[at] not in ledgers for at in manifest.erasures)
+    return bool({*_erasures(manifest).values()} - read_ledgers(job_dir).keys())
+
+
+def _erasures(manifest: Manifest) -> dict[int, str]:
+    """Names each one's ledger, by its place as `Contents.erased` has it."""
+    uncounted = {at: f"{manifest.digest[:16]}{at}" for at in range(-manifest.overflow, 0)}
+    return {at: manifest.rereads[at] for at in manifest.erasures} | uncounted
 
 
 def never_learnt(job_dir: Path, manifest: Manifest, contents: Contents) -> set[bytes]:
     """Returns the erased pieces of which no epoch had reached any token."""
     ledgers, per_epoch = read_ledgers(job_dir), manifest.micro_batches(manifest.training)
+    names = _erasures(manifest)
 
     @cache
     def taken(reread: int) -> set[int] | None:
-        if reread not in manifest.erasures or manifest.rereads[reread] not in ledgers:
+        if (numbers := ledgers.get(names.get(reread, ""))) is None:
             return None
-        numbers = ledgers[manifest.rereads[reread]]
         rows = (row for seq in numbers for row in manifest.rows_of(*place(per_epoch, seq)))
         return manifest.among_training(rows)
 

@@ -16,7 +16,7 @@ import msgspec
 
 from splitlap.host import is_link
 from splitlap.records.contents import Listing
-from splitlap.records.presence import TOP, Stamp, folders_of, is_within, path_of
+from splitlap.records.presence import TOP, Stamp, folders_of, is_within, path_of, top_of
 from splitlap.records.report import Report
 from splitlap.storage.files import write_file
 
@@ -34,7 +34,7 @@ def note_shares(data: Path, node_dir: Path, listed: Collection[str], report: Rep
 
     @cache
     def is_share(folder: str) -> bool:
-        return folder != TOP and (folder in report.mounts or is_link(path_of(folder, data)))
+        return folder in report.mounts or (folder != TOP and is_link(path_of(folder, data)))
 
     found = defaultdict[str, set[str]](set)
     for name in listed:
@@ -56,7 +56,7 @@ def seen_shares(data: Path, node_dir: Path) -> Listing:
     shares = _read(node_dir).get(_key(data), {})
     files = {name: Stamp(0, 0, b"", x.seen) for x in shares.values() for name in x.files}
     mounts = {name for name, share in shares.items() if share.is_mount}
-    return Listing(files, dict.fromkeys(files, msgspec.Raw()), mounts=mounts)
+    return Listing(files, dict.fromkeys(files, msgspec.Raw()), mounts=mounts, top=top_of(data))
 
 
 def _key(data: Path) -> str:

@@ -32,7 +32,7 @@ from splitlap.records.held_out import bits_in, choice_in
 from splitlap.records.learnt import REPLAY
 from splitlap.records.lost import lost
 from splitlap.records.new_names import name_keys, showing_new_names
-from splitlap.records.presence import Look, path_of
+from splitlap.records.presence import Look, path_of, top_of
 from splitlap.records.prose_tokens import ProseTokens
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy, listed_names
 from splitlap.records.reading import Reading, Size, privacy_mark
@@ -334,7 +334,7 @@ def _kept(path: Path, recipe: Recipe, any_length: bool) -> Snapshot | None:
 def _is_of_another_folder(kept: Snapshot, data: Path) -> bool:
     """One that has only moved still has some of the files. One that is away shows nothing."""
     listing = kept.manifest.read_listing() if kept.manifest.contents else Listing()
-    if listing.top in (b"", os.fsencode(os.path.abspath(data))) or is_away(data):
+    if listing.top in (b"", top_of(data)) or is_away(data):
         return False
     return bool(listing.held) and not any(os.path.exists(path_of(x, data)) for x in listing.held)
 

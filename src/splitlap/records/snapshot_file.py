@@ -209,10 +209,13 @@ class Manifest(msgspec.Struct, frozen=True):
         return self.roll
 
     @property
+    def was_reread(self) -> bool:
+        return len(self.rereads) > self.parts.digests
+
+    @property
     def has_replaced(self) -> bool:
-        """Whether pseudonyms may have changed any of its text."""
-        was_reread = len(self.rereads) > self.parts.digests  # perhaps with other options
-        return bool(self.report.replaced) or (self.report.replaced is None and was_reread)
+        """Whether pseudonyms may have changed any of its text. A reread may have other options."""
+        return bool(self.report.replaced) or (self.report.replaced is None and self.was_reread)
 
     def read_listing(self) -> Listing:
         return msgspec.msgpack.decode(self.contents, type=Listing)

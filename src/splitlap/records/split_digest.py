@@ -25,7 +25,7 @@ class _Contents(msgspec.Struct):
 
 def own_split(manifest: Manifest) -> str:
     """An office's digest. Empty after a reread, which may hold out a part of what it trains on."""
-    if len(manifest.rereads) > manifest.parts.digests or not manifest.contents:
+    if manifest.was_reread or not manifest.contents:
         return ""
     return split_digest(manifest, hides_names=manifest.privacy != NAMES_KEPT)
 
@@ -45,8 +45,8 @@ def accepted_digests(job_dir: Path) -> tuple[str, ...]:
         manifest = read_sealed(job_dir / ACCEPTED, Manifest)
     except (OSError, ValueError):
         return ()
-    was_reread = len(manifest.rereads) > manifest.parts.digests
-    return () if was_reread else tuple(filter(None, (manifest.digest, own_split(manifest))))
+    both = () if manifest.was_reread else (manifest.digest, own_split(manifest))
+    return tuple(filter(None, both))
 
 
 def is_among(manifest: Manifest, digests: Collection[str]) -> bool | None:

@@ -25,10 +25,11 @@ class Seen(NamedTuple):
     inode: tuple[int, int]  # with its device
     version: bytes  # a mark that changes if it is written or moved
     is_closed: bool
+    is_shut: bool = False  # it stands for all that a closed folder may hold, which cannot be listed
 
 
 class Marks(NamedTuple):
-    closed: set[bytes]  # the place, version and identity of each closed file
+    closed: set[bytes]  # the version and identity of each closed file
     kept: set[bytes]  # the identity of each other one
 
 
@@ -73,9 +74,8 @@ class Tree:
             files = self.folders[folder] = {}
             is_hidden = any(x.startswith(".") for x in folder.relative_to(self.top).parts)
             is_closed = is_hidden or exclusions.excludes(folder)
-            if is_closed and is_shut(folder):  # only its own time tells that a file has come
-                with suppress(OSError):
-                    files |= self._seen(folder, "", True, exclusions)
+            if is_closed and is_shut(folder):
+                files[""] = Seen((-1, -1), (-1, -1), b"", is_closed=True, is_shut=True)
             with suppress(OSError), os.scandir(folder) as entries:
                 for entry in entries:
                     with suppress(OSError):
@@ -112,7 +112,7 @@ class Tree:
 
 def marks_of(data: Path, patterns: Sequence[str]) -> Marks:
     (tree := Tree(data)).update([tree.top], Exclusions(data, patterns, to_read=False))
-    closed = {x for path, seen in tree.files(closed=True) for x in (tree.mark(path), seen.version)}
+    closed = {seen.version for _, seen in tree.files(closed=True)}
     closed |= {x for path, _ in tree.files(closed=True) if (x := tree.identity(path))}
     kept = {x for path, _ in tree.files(closed=False) if (x := tree.identity(path))}
     return Marks(closed, kept)

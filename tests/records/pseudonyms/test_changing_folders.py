@@ -24,7 +24,7 @@ from splitlap.host import birth
 from splitlap.job import Taught, Train
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.kept import text_of
-from splitlap.records import excluded_later, intake, reading, rereading, saves
+from splitlap.records import excluded_later, intake, reading, rereading
 from splitlap.records.contents import Contents, stamps
 from splitlap.records.early import EarlyReading
 from splitlap.records.formats import readers
@@ -141,10 +141,7 @@ def test_a_mount_that_is_empty_keeps_its_text(site, monkeypatch):
     assert site.taught(site.open(KEEP_NAMES, reread="changes")) == Counter(LOCAL + SHARED)
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing in sight changes")
-
-
-@pytest.mark.parametrize("place", ["SEALED", pytest.param("SEALED/2026", marks=UNSEEN)])
+@pytest.mark.parametrize("place", ["SEALED", "SEALED/2026"])
 def test_a_move_into_an_excluded_folder_that_cannot_be_listed_withdraws(site, monkeypatch, place):
     def scandir(path, real=os.scandir):
         if str(path).endswith("SEALED"):
@@ -490,8 +487,8 @@ def test_a_bind_mount_is_a_mount(tmp_path):
     assert subprocess.check_output(command, cwd=tmp_path).split() == [b"True", b"False"]
 
 
-def later_job(site, *how):
-    return site.open(*how, job_dir=job_folder(site.node, "2-abcdef"))
+def later_job(site, *how, **more):
+    return site.open(*how, job_dir=job_folder(site.node, "2-abcdef"), **more)
 
 
 def test_a_later_job_awaits_no_folder_that_was_emptied_before_a_withdrawal(site):
@@ -553,13 +550,8 @@ def test_a_file_that_is_edited_and_moved_over_a_closed_one_is_withdrawn(site):
     assert site.taught(site.open(privacy)) == Counter(LOCAL[1:] + SHARED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is as quick as an editor's save")
 @pytest.mark.parametrize("has_backup", [False, True])
-def test_a_file_that_is_saved_moved_and_replaced_in_one_tick_is_withdrawn(
-    site, monkeypatch, has_backup
-):
-    for clock in "_born", "_touched":
-        monkeypatch.setattr(saves, clock, lambda _: 0)
+def test_a_file_that_is_saved_moved_and_replaced_in_one_tick_is_withdrawn(site, has_backup):
     site.write("SEALED/old.txt", LATER[0])
     site.open(privacy := Privacy(True, exclude=("SEALED",)))
     site.write("local/new.txt", LOCAL[0], LATER[1])
@@ -573,13 +565,7 @@ def test_a_file_that_is_saved_moved_and_replaced_in_one_tick_is_withdrawn(
 
 @pytest.mark.parametrize("has_backup", [False, True])
 @pytest.mark.parametrize("is_moved", [True, False])
-def test_a_save_is_told_from_a_quick_move_by_the_lines_that_it_keeps(
-    site, monkeypatch, has_backup, is_moved
-):
-    if not birth(str(site.data)):
-        pytest.skip("this file system keeps no times of birth")
-    for clock in "_born", "_touched":
-        monkeypatch.setattr(saves, clock, lambda _: 0)
+def test_a_file_keeps_only_the_lines_that_it_has_if_it_may_have_moved(site, has_backup, is_moved):
     site.write("SEALED/old.txt", LATER[0])
     site.write("local/a.txt", *LATER[1:3])
     site.open(privacy := Privacy(True, exclude=("SEALED",)))
@@ -588,7 +574,8 @@ def test_a_save_is_told_from_a_quick_move_by_the_lines_that_it_keeps(
         if has_backup and name == "local/a":
             (site.data / "local/a.txt").rename(site.data / "local/a.bak")
         (site.data / "local/new.txt").replace(site.data / f"{name}.txt")
-    assert (LATER[2] in site.taught(site.open(privacy))) != is_moved
+    kept = [] if is_moved else LATER[1:2]
+    assert site.taught(site.open(privacy)) == Counter(LOCAL + SHARED + kept)
 
 
 def test_a_renamed_file_keeps_all_its_lines_through_two_exclusions(site):
@@ -603,12 +590,7 @@ def test_a_renamed_file_keeps_all_its_lines_through_two_exclusions(site):
         assert site.taught(snapshot) == Counter([*SHARED, *LATER[1:3]])
 
 
-HIDES_ITS_MOVE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it is just two saves"
-)
-
-
-@pytest.mark.parametrize("is_saved_again", [False, pytest.param(True, marks=HIDES_ITS_MOVE)])
+@pytest.mark.parametrize("is_saved_again", [False, True])
 def test_a_file_that_is_saved_anew_and_moved_over_a_closed_one_is_withdrawn(site, is_saved_again):
     if not birth(str(site.data)):
         pytest.skip("this file system keeps no times of birth")
@@ -616,7 +598,6 @@ def test_a_file_that_is_saved_anew_and_moved_over_a_closed_one_is_withdrawn(site
     site.open(privacy := Privacy(True, exclude=("SEALED",)))
     site.write("local/new.txt", LOCAL[0], LATER[1])
     saved = (site.data / "local/new.txt").replace(site.data / "local/0.txt")
-    sleep(saves.SAVE_SECONDS + TICK)
     saved.replace(site.data / "SEALED/old.txt")
     if is_saved_again:
         site.write("SEALED/new.txt", LOCAL[0], LATER[3])
@@ -699,17 +680,31 @@ def test_a_note_under_a_bare_mount_point_is_not_taken_for_its_share(site, monkey
             assert site.taught(site.open(KEEP_NAMES, reread="changes")) >= Counter(SHARED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only shares within it are awaited")
-def test_a_later_job_awaits_a_whole_share_that_has_a_stray_note(site, monkeypatch):
+@pytest.mark.parametrize("end", ["comes back", "another folder"])
+@pytest.mark.parametrize("has_taught", [False, True])
+def test_a_new_job_awaits_a_whole_share_that_has_a_stray_note(site, monkeypatch, has_taught, end):
     for module in "folder", "presence":
         monkeypatch.setattr(
             f"splitlap.records.{module}.is_mount", lambda x: (x / "10.txt").exists()
         )
-    site.data = site.share
-    site.open(KEEP_NAMES).note_accepted(site.node)
+    local, site.data = site.data / "local", site.share
+    first = site.open(KEEP_NAMES)
+    if has_taught:
+        first.note_accepted(site.node)
     site.toggle_share()
     site.write("stray.txt", LATER[0])
-    assert later_job(site, KEEP_NAMES).manifest.pending
+    for _ in range(2):
+        assert later_job(site, KEEP_NAMES).manifest.pending
+    site.write("stray.txt", *LATER[:2])
+    assert later_job(site, KEEP_NAMES, reread="changes").manifest.pending
+    if end == "comes back":
+        shutil.rmtree(site.share)
+        site.toggle_share()
+        whole, taught = later_job(site, KEEP_NAMES), SHARED + LATER[:2]
+    else:
+        site.data = local
+        whole, taught = later_job(site, KEEP_NAMES, reread="changes"), LOCAL
+    assert site.taught(whole) == Counter(taught) and not whole.manifest.pending
 
 
 def test_the_learnt_text_of_an_awaited_share_is_not_new(site):
@@ -858,15 +853,18 @@ def test_the_last_reread_leaves_nothing_pending_that_could_not_be_added(site, mo
     assert not whole.manifest.pending
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the closed file may be the old one")
-def test_a_save_beside_a_new_excluded_file_spends_no_reread(site):
-    site.write("SEALED/old.txt", LATER[0])
-    site.write("local/a.txt", *LATER[1:3])
+def test_withdrawals_use_up_no_rereads_and_can_each_be_undone(site, monkeypatch):
+    monkeypatch.setattr(rereading, "MOST_REREADS", 2)
     site.open(privacy := Privacy(True, exclude=("SEALED",)))
-    site.write("SEALED/invoice.txt", LATER[3])
-    site.write("local/new.txt", LATER[1], LATER[4])
-    (site.data / "local/new.txt").replace(site.data / "local/a.txt")
-    assert not site.open(privacy).manifest.rereads
+    for at in range(4):
+        site.write(f"SEALED/invoice {at}.txt", LATER[at])
+        site.write("local/new.txt", LATER[4 + at])
+        (site.data / "local/new.txt").replace(site.data / f"local/{at}.txt")
+        site.join(without := site.open(privacy))
+        assert site.taught(without) == Counter(LOCAL[at + 1 :] + SHARED)
+    site.join(without, range(without.per_epoch))
+    site.write("back.txt", *LOCAL[:4])
+    assert site.taught(site.open(privacy, reread="changes")) == Counter(LOCAL + SHARED + LATER[4:8])
 
 
 def test_a_word_that_only_ends_like_a_new_names_plural_withdraws_nothing(site):

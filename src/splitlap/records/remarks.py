@@ -1,0 +1,51 @@
+"""Tells a remark on an answer from an answer, by its grammar. A remark has no subject of its own.
+
+It judges the answer, says what that did or should do, or tells its writer how to write.
+"""
+
+import re
+
+# With no other word, these say only that there is nothing to correct.
+EMPTY = re.compile(
+    r"\b(?:n\W?a|nil|none|not?|ok(?:ay)?|fine|good|correct(?:ions?)?|right|same|agreed?|approved"
+    r"|(?:un)?change[ds]?|errors?|issues?|needed|required|necessary|applicable|tb[acd]|x|lgtm|see"
+    r"|above|below|looks|seems|all|answer|the|this|that|it|is|are|as|to|me)\b|\W"
+)
+PART = (
+    r"(?:answer|response|reply|advice|tone|wording|sentence|paragraph|line|bit|citation|caveat"
+    r"|disclaimer|example|detail|jargon|english|question|point|opening|ending)s?\b"
+)
+IT = rf"(?:(?:this|that|it|(?:\w+ ){{,2}}{PART})(?:'s| is| was| seems)?(?:n't)? )?"
+VERY = (
+    r"(?:(?:not|a bit|a little|way|far|much|very|quite|mostly|partly|half|overly|rather|totally"
+    r"|completely|slightly|factually|just|still|sounds|looks|seems) )*"
+)
+JUDGED = (
+    r"(?:wrong|(?:in)?correct|(?:in)?accurate|(?:in)?complete|(?:ir)?relevant|(?:un)?helpful"
+    r"|misleading|out.?(?:of.)?dated?|(?:un)?clear|vague|confusing|wordy|verbose|rude|blunt|harsh"
+    r"|curt|robotic|condescending|(?:in)?formal|(?:un)?sure|nonsense|made.up|perfect|great|nice"
+    r"|excellent|spot on|fine|good|right|poor|bad|dangerous|off|cautious|confident)"
+)
+SAY = (
+    r"(?:say|mention|cite|quote|explain|answer|address|ask|warn|refer|read|promise|advise|state"
+    r"|give (?:\w+ )?advice)"
+)
+EDIT = r"(?:add|remove|delete|drop|cut|fix|change|update|include|use|avoid|skip|needs?|lacks?|no)"
+FORMS = (
+    rf"{IT}{VERY}{JUDGED}(?:\W*$|[,.;:!]| [-\u2013\u2014]| (?:but|for|about|since|because|{PART}))",
+    rf"{IT}{VERY}too (?!late|early|soon|few|many|old|young)\w+",
+    r"(?:wrong|incorrect|outdated|made.up)(?: (?!is|are)\w+){1,2}(?:\W*$|[,;:])",
+    rf"{IT}(?:forg[eo]ts?|miss(?:e[sd]|ing the)|omit(?:s|ted)|ignore[sd]|le(?:ft|aves) out) ",
+    rf"{IT}(?:should|ought to|needs to|do(?:es)?|did|fail(?:s|ed) to)(?:n't| not)? (?:have )?{SAY}",
+    r"(?:should|could)(?:n't)? (?!you|s?he|they|we|it|the|an?\b)|(?:cites|quotes|says|lacks|reads) ",
+    rf"(?:please )?(?:never {SAY}|{EDIT} (?:\w+ ){{,2}}{PART}|be (?:more|less)|(?:make|keep) it \w+er)",
+    r"(?:please )?(?:re(?:phrase|word|write|do)|shorten|soften|simplify|clarify|(?:mention|fix) the)\b",
+    r".*\b(?:hallucinat|typo|spelling|the (?:ai|(?:chat)?bot|llm)\b|(?:not|never) say this)",
+    rf"{SAY} .* instead\b",
+)
+REMARK = re.compile("|".join(FORMS))
+
+
+def is_remark(text: str) -> bool:
+    """Takes it in lower case."""
+    return not EMPTY.sub("", text) or bool(REMARK.match(text.replace("\u2019", "'")))
