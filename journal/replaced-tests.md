@@ -467,3 +467,14 @@ The sections above list these as unchecked. The same independent checker has now
 | `places-0.3.0.txt` (37dc5a19) | Two fields are renamed, in the same places | as strict |
 
 After that reading, test_salvage's first limit, of 60 s on seed 0, came back as an expected failure, since the system should meet it again. It uses the checked test's scene, and has had no check of its own.
+
+## A save is no longer told from a move
+
+[The rule](one-rule-of-withdrawal.md) changed on purpose. Each awaits its independent check.
+
+| test | what changed |
+|---|---|
+| test_changing_folders: `a_save_is_told_from_a_quick_move` | Now `a_file_keeps_only_the_lines_that_it_has`: a line that was edited out goes in both cases, and all other text must stay |
+| test_changing_folders: `a_save_beside_a_new_excluded_file_spends_no_reread`, an expected failure | Now `withdrawals_use_up_no_rereads`: four such saves, with room for two rereads, leave room to add text |
+| test_changing_folders: the moves in one tick | They no longer stop the clocks or sleep, since no clock is read |
+| test_exclusions: `a_file_that_is_shortened_stays` | Now `what_only_an_excluded_backup_still_has_is_withdrawn`, which asserts the opposite of the removed words |

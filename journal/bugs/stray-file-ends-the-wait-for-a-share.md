@@ -8,4 +8,6 @@
 
 **Test.** `test_a_note_under_a_bare_mount_point_is_not_taken_for_its_share`.
 
-**Still open.** If `--data` is itself the share, a new job takes the stray for all of its text.
+**If `--data` is itself the share,** a new job still took the stray for all of its text, since the record of shares left the top folder out. It is now a share like any other, as long as its path is the same. Test: `test_a_new_job_awaits_a_whole_share_that_has_a_stray_note`.
+
+**Cost.** An office that puts a plain folder of wholly other files at its old share's path waits, until it gives another path and `--reread`. A share that only 0.5.0 has seen is not known as the top folder.

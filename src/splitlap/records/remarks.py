@@ -37,10 +37,12 @@ FORMS = (
     r"(?:wrong|incorrect|outdated|made.up)(?: (?!is|are)\w+){1,2}(?:\W*$|[,;:])",
     rf"{IT}(?:forg[eo]ts?|miss(?:e[sd]|ing the)|omit(?:s|ted)|ignore[sd]|le(?:ft|aves) out) ",
     rf"{IT}(?:should|ought to|needs to|do(?:es)?|did|fail(?:s|ed) to)(?:n't| not)? (?:have )?{SAY}",
-    r"(?:should|could)(?:n't)? (?!you|s?he|they|we|it|the|an?\b)|(?:cites|quotes|says|lacks|reads) ",
-    rf"(?:please )?(?:never {SAY}|{EDIT} (?:\w+ ){{,2}}{PART}|be (?:more|less)|(?:make|keep) it \w+er)",
-    r"(?:please )?(?:re(?:phrase|word|write|do)|shorten|soften|simplify|clarify|(?:mention|fix) the)\b",
-    r".*\b(?:hallucinat|typo|spelling|the (?:ai|(?:chat)?bot|llm)\b|(?:not|never) say this)",
+    r"(?:should|could)(?:n't)? (?!(?:you|s?he|they|we|it|the|there|an?|any)\b)",
+    r"(?:cites|quotes|says|lacks|reads) (?!(?:are|is|must|for|of)\b)",
+    rf"(?:please )?(?:never {SAY}|{EDIT} (?:\w+ ){{,2}}{PART}|(?:mention|fix) the\b)",
+    r"(?:please )?(?:be (?:more|less)|(?:make|keep) it \w+er)\b",
+    r"(?:please )?(?:re(?:phrase|word|write|do)|shorten|soften|simplify|clarify)\b",
+    r".*\b(?:hallucinat|typos?\b|spelling|the (?:ai|(?:chat)?bot|llm)\b|(?:not|never) say this)",
     rf"{SAY} .* instead\b",
 )
 REMARK = re.compile("|".join(FORMS))
