@@ -9,7 +9,7 @@
 | model-labelled, and written before the rules | held back, where it should be | held back, though sound |
 |---|---|---|
 | Corrections, by the old list | 0 of 50 | 0 of 50 |
-| **By grammar** | 34 of 50 | 1 of 50, and 2 of 1,230 sentences of licences and manuals |
+| **By grammar** | 34 of 50 | 1 of 50, and 1 of 1,233 sentences of licences and manuals |
 | Flags: every unread one, by reasoning | 30 of 30 | 30 of 30 |
 | **Verdicts with no other subject** | 15 of 30, and 19 once these had been seen | 0 of 30 |
 

@@ -112,11 +112,11 @@ SUSPECTED = {
     r"(?<![a-z])(?:is|was|has|not|un)?(?:rated|like|voted?|stars|grade|reward|rank|reaction|kto)s?"
     r"(?![a-z])": Kind.SUSPECT,
     rf"(?:(?<![a-z])|for){LEARNING}(?![a-z])": Kind.SUSPECT_SWITCH,
-    r"wrong(?!ful)|bad(?![go])|good(?!s|will)|error|mistake|poor|usable|useless|outdated|approved"
-    r"|accepted|(?<![a-z])(?:is|has)?(?:pass(?:ed)?|invalid|fix)\Z": Kind.SUSPECT_FLAG,
     # A verdict with no subject but the answer or its judge. In `fee_agreed` it is a fact.
     rf"\A{ABOUT}(?:{FOR}){ABOUT}\Z": Kind.ASSENT,
     rf"\A{ABOUT}(?:(?:not?|un|i[nr]|dis)[\W_]?(?:{FOR})|{CONTRA}){ABOUT}\Z": Kind.DISSENT,
+    r"wrong(?!ful)|bad(?![go])|good(?!s|will)|error|mistake|poor|usable|useless|outdated|approved"
+    r"|accepted|(?<![a-z])(?:is|has)?(?:pass(?:ed)?|invalid|fix)\Z": Kind.SUSPECT_FLAG,
     r"status|verdict|review|evaluation|judge?ment|rejected": Kind.STATE,
 }
 # An object of another name, such as `toxicity`, may turn round what its `label` means.
