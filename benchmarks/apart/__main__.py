@@ -44,6 +44,11 @@ def parse() -> argparse.Namespace:
     step.add_argument(
         "--seconds", type=float, help="stops each arm this long after its first scoring"
     )
+    step.add_argument(
+        "--keep-model",
+        action="store_true",
+        help="leaves each arm's export and last status in the offices' first machine's --work",
+    )
     step = steps.add_parser("start")
     step.add_argument("out", type=Path, metavar="DIR")
     step.add_argument("--address", type=IPv4Address, required=True, help="this machine's")
@@ -64,7 +69,7 @@ def main() -> int:
     try:
         if given.step == "prepare":
             servers, offices = ([*map(str, each)] for each in (given.servers, given.offices))
-            layout = servers, offices, given.port, given.alone, given.seconds
+            layout = servers, offices, given.port, given.alone, given.seconds, given.keep_model
             order = Order(given.scenario, given.seed, given.set, *layout)
             prepare(order, given.corpus.resolve(), out, given.only)
         elif given.step == "start":

@@ -61,6 +61,7 @@ def _run_arm(
     arm, cluster = order.arms[name], out / "arms" / name
     registry, machines = open_registry(arm.etcd), len(order.servers + order.offices)
     figures: dict[str, Any] = {}
+    kept = run.parents[1] / name if order.keeps_model else None
     with ExitStack() as etcd:
         if keeps_etcd := address == order.offices[0]:
             etcd.enter_context(_etcd(arm, address, cluster, run.parent))
@@ -69,7 +70,7 @@ def _run_arm(
             training = takes_part and Training(nodes, order, job, address, cluster, run)
             _meet(registry, "ready", address, machines)
             if training:
-                figures = training.run(registry, arm, run.parent / "cluster")
+                figures = training.run(registry, arm, run.parent / "cluster", kept)
             elif not arm.trains and address in order.servers:
                 figures = measure_capacity(job, run)
         _meet(registry, "done", address, machines if keeps_etcd else 0)

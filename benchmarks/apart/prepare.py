@@ -35,6 +35,7 @@ class Arm(msgspec.Struct):
     faults: FaultPlan
     etcd: RegistrySettings
     to_its_end: bool = False  # after the slice, it is resumed with a limit, and exported
+    sigterms: dict[str, float] = {}  # so many seconds into the slice, a node is asked to stop
 
     def job_in(self, out: Path, work: Path) -> Job:
         """Finds the job's files in `out`, which may have moved. A random model goes in `work`."""
@@ -54,6 +55,7 @@ class Order(msgspec.Struct):
     port: int
     alone: int = 0
     seconds: float | None = None
+    keeps_model: bool = False
     arms: dict[str, Arm] = {}
 
     @classmethod
@@ -126,8 +128,8 @@ class _Preparing(Bench):
         with TemporaryDirectory() as scratch:
             etcd = LocalEtcd(Path(scratch), order.offices[:1]).settings
         etcd = replace(etcd, endpoints=(f"https://{order.offices[0]}:{order.port}",))
-        to_its_end = inputs.get("to_its_end", False)
-        order.arms[name] = Arm(job, work is not measure_capacity, faults, etcd, to_its_end)
+        more = {key: inputs[key] for key in ("to_its_end", "sigterms") if key in inputs}
+        order.arms[name] = Arm(job, work is not measure_capacity, faults, etcd, **more)
         # No etcd runs yet, so the roster waits in a file for the machine that will start it.
         folder = self.request.out / "arms" / name
         operator = init_cluster(folder, job, RegistrySettings(path=str(folder / "registry.sqlite")))

@@ -68,7 +68,7 @@ def use_offices(
 def run_arms(
     bench: Bench, work: Callable[..., dict[str, Any]], leaves_at: float
 ) -> dict[str, Figures]:
-    faults, runs = FaultPlan(fault=_leaving(bench, leaves_at, 1e6)), {}
+    faults, runs = FaultPlan(fault=quarter_leaves(bench, leaves_at, 1e6)), {}
     for name, settings in ARMS.items():
         optional = name not in ("async", "lockstep")
         if run := bench.arm(name, work, *settings, optional=optional, faults=faults):
@@ -76,7 +76,7 @@ def run_arms(
     return runs
 
 
-def _leaving(bench: Bench, at: float, seconds: float) -> tuple[Fault, ...]:
+def quarter_leaves(bench: Bench, at: float, seconds: float) -> tuple[Fault, ...]:
     leaving = range(LEAVING_EVERY - 1, bench.job.local.clients or 0, LEAVING_EVERY)
     return tuple(Fault(kind="kill", target=f"client-{n}", at=at, seconds=seconds) for n in leaving)
 
@@ -84,7 +84,7 @@ def _leaving(bench: Bench, at: float, seconds: float) -> tuple[Fault, ...]:
 def _faults_of_whole(bench: Bench, seconds: float) -> FaultPlan:
     victim = f"server-{bench.job.local.servers - 1}"
     death = Fault(kind="kill", target=victim, at=DEATH_AT * seconds, seconds=1)
-    return FaultPlan(fault=(death, *_leaving(bench, LEAVING_AT * seconds, AWAY * seconds)))
+    return FaultPlan(fault=(death, *quarter_leaves(bench, LEAVING_AT * seconds, AWAY * seconds)))
 
 
 def measures(runs: dict[str, Figures]) -> Iterator[Measure]:
@@ -134,7 +134,7 @@ def _deal(
         ]
         if facts and number % FACTS_EVERY == FACTS_EVERY // 2:
             rows += (
-                _turns(f"Where is file {number}-{n} kept?", "In room 7.") for n in range(FACTS)
+                one_turn(f"Where is file {number}-{n} kept?", "In room 7.") for n in range(FACTS)
             )
         (folder := out / f"client-{number}").mkdir(parents=True)
         write_file(folder / "notes.jsonl", msgspec.json.Encoder().encode_lines(rows))
@@ -143,9 +143,9 @@ def _deal(
 def _chat(piece: str) -> dict[str, Any]:
     asked = round(QUESTION_SHARE * len(piece))
     answer = piece[asked : asked + round(ANSWER_SHARE * len(piece))]
-    return _turns(f"What follows? {piece[:asked]}", answer)
+    return one_turn(f"What follows? {piece[:asked]}", answer)
 
 
-def _turns(question: str, answer: str) -> dict[str, Any]:
+def one_turn(question: str, answer: str) -> dict[str, Any]:
     turns = ("user", question), ("assistant", answer)
     return {"messages": [{"role": role, "content": content} for role, content in turns]}
