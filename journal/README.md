@@ -7,6 +7,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [The main job's time to the release's quality](time-to-quality.md)
 - [The guards of 0.5.0](guards-of-0.5.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The main job through its faults, and 400 offices' answers](the-job-at-its-limits.md)
 - [The assistant's job at its real size](assistant-at-real-size.md)
 - [The main job at its real size](real-size.md)
 - [Measuring the main job](main-job.md)

@@ -33,6 +33,18 @@ A check sends at most 64 micro-batches, as before. After 12 it goes on only whil
 
 The states keep their names, since offices of 0.5.0 decode them. `marking.is_near` stays for the warning beside held-out and test scores, and decides nothing.
 
+## Rows that share an answer
+
+An independent test gave 24 clients eight illnesses, in one file. Each answer then ended several rows, so 22 were vouched for, and the export gave 22 of the 24 illnesses, against 7 with no rounds. That was one run on pythia-14m.
+
+| option | why not |
+|---|---|
+| Only rows with like questions vouch for each other | "The baker's illness" and "the miller's illness" are as alike as two wordings of one fee. |
+| More than two rows | One more threshold. A large office has fifty clients with one diagnosis. |
+| Only a name or a repeated row vouches | No leak. But at defaults no office's labels or reworded facts then get a round, and one pass leaves them at about chance among 400 offices. Every job of release 0.5.0 that teaches answers would end with them wrong. |
+
+**The rule stays.** "Which court hears file 12? North" and "What ails the client of file 12? Asthma" are two equal cases, so no rule on the text can teach one and not the other. What leaks is the link from a question to an answer that several clients share. With pseudonyms on, a client's name in that question is a made-up one. It remains a known issue, with its test.
+
 ## Recital in chats
 
 Unvouched chats are counted apart from prose, so that neither dilutes the other, and a short answer is one passage. Two things are not tried, since sound models give them: the whole words that an answer takes from its prompt, as in a form that is filled in, and any chat that had only one pass and no round, as when a date is put into another format. After several passes, answers that follow from their questions in that way can still look recited. Their file must then be vouched for.
