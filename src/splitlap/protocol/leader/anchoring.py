@@ -8,7 +8,7 @@ whose offices the model has drifted from, and the rest *look* at every office in
 """
 
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from math import ceil
 from random import Random
 from typing import NamedTuple
@@ -43,6 +43,11 @@ def passes_a_version(pull: float, batch: int, servers: int) -> float:
     return max(fewest, ANCHORS_A_TRIP * min(pull, batch))
 
 
+def _without(servers: Collection[str], odds: Mapping[str, float]) -> Mapping[str, float]:
+    """Leaves those out, unless they are all that there is."""
+    return {server: own for server, own in odds.items() if server not in servers} or odds
+
+
 class Anchoring:
     def __init__(
         self, core: Core, servers: Sequence[str], directory: Directory, measures: Measures
@@ -54,6 +59,7 @@ class Anchoring:
         self._held: dict[str, frozenset[str]] = {}  # by server
         self._spares: dict[str, frozenset[str]] = {}  # likewise
         self._withdrawn: dict[str, set[str]] = {server: set() for server in servers}
+        self._dealt_to: set[str] = set()  # for the open version. Their own trips need turns too
         self._random = Random(measures.record.version)
 
     def take(self, server: str, report: t.Anchored) -> None:
@@ -121,13 +127,16 @@ class Anchoring:
         pull = batch * sum(stakes.values())
         budget = passes_a_version(pull, batch, len(self.servers))
         if close.pupils and anchored.keys() - close.pupils:  # like answers can go in a few steps
-            budget = max(budget, FEWEST * max(2, len(self.servers)))
-        odds = {
-            server: stakes[server] * (tallies[server].drift + t.LEAST_DRIFT) for server in stakes
-        }
-        offices = {server: len(held[server]) for server in stakes}
+            budget = max(budget, 2 * FEWEST, len(self.servers) - batch)
+        # A round's step lasts one pass, unless some server has two.
+        has_one_each = bool(close.pupils) and budget <= len(self.servers)
+        kept_out = {x for x in self._dealt_to if tallies[x].slots_wanted and not tallies[x].done}
+        offices = _without(kept_out if has_one_each else (), {x: len(held[x]) for x in stakes})
         looks = self._deal(offices, LOOKING, budget, t.EXPLORING * pull, batch)
+        odds = {x: stakes[x] * (tallies[x].drift + t.LEAST_DRIFT) for x in offices}
+        odds = _without([x for x in odds if has_one_each and looks[x].passes], odds)
         draws = self._deal(odds, 1 - LOOKING, budget, (1 - t.EXPLORING) * pull, batch)
+        self._dealt_to = {x for x in offices if looks[x].passes or draws[x].passes}
         for server, own in held.items():
             look, draw = looks[server], draws[server]
             order = replace(close, held=own | homeless, withdrawn=self._to_drop(server))

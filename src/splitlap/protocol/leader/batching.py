@@ -23,10 +23,10 @@ SHORTEST = 0.5  # of a batch: no loss of learning was seen with batches that var
 
 
 class Batching:
-    def __init__(self, servers: list[str], max_lag: int = 0) -> None:
+    def __init__(self, servers: list[str], max_lag: int = 0, is_round: bool = False) -> None:
         self.tallies = {server: Tally() for server in servers}
         self.closing: set[str] = set()  # servers that have not yet answered the last Close
-        self.max_lag = max_lag
+        self.max_lag, self.is_round = max_lag, is_round
         self._counted = 0  # of the gradients in closed versions, those that are not in excess
         self._most_excess = 0
         self._granted = dict.fromkeys(servers, 0)
@@ -52,15 +52,18 @@ class Batching:
         free = batch * (1 + self.max_lag) - excess - self.total("done") - self._unfinished(slow)
         if self.total("merging") and not self.max_lag:
             free = 0  # or the first server to finish a merge would take every slot
-        queue: list[tuple[float, int, str, int]] = []
+        queue: list[tuple[tuple[float, ...], str, int, int]] = []
+        longest = max((x for server, x in paces.items() if server not in slow), default=0)
         grants: Counter[str] = Counter()
         for server, tally in self.tallies.items() if free > 0 else ():
             coming = self._in_transit(server)
             if (ask := tally.slots_wanted - coming) <= 0:
                 continue
             if server not in slow:
-                finish = (tally.scheduled + coming + 1) * paces[server]
-                heappush(queue, (finish, self._granted[server], server, ask))
+                held = tally.scheduled + coming
+                heappush(
+                    queue, (self._place(server, held, paces[server], longest), server, held, ask)
+                )
             elif free > 0 and not (hurry or tally.scheduled or coming):
                 # What it can do while the others do the rest, and at least one, or it never ends.
                 share = free / sum(paces[server] / pace for pace in paces.values())
@@ -69,14 +72,27 @@ class Batching:
                 self._rationed.add(server)
                 free -= grants[server]
         while queue and free > 0:
-            finish, had, server, ask = heappop(queue)
+            _, server, held, ask = heappop(queue)
             free -= 1
             grants[server] += 1
             self._granted[server] += 1
             self._rationed.discard(server)
             if ask > 1:
-                heappush(queue, (finish + paces[server], had + 1, server, ask - 1))
+                place = self._place(server, held + 1, paces[server], longest)
+                heappush(queue, (place, server, held + 1, ask - 1))
         return grants
+
+    def _place(self, server: str, held: int, pace: float, longest: float) -> tuple[float, ...]:
+        """Orders the claims to a slot, for a server with `held` of them. The least is first.
+
+        A round has about one pass for each server, anchors included, and lasts as long as the
+        slowest's. Within that time they take turns, or only the quick ones' offices would teach.
+        """
+        if not self.is_round:
+            return (held + 1) * pace, self._granted[server]
+        tally = self.tallies[server]
+        passes = held + tally.expiring + 1
+        return max(passes * pace, longest), passes, -(tally.most_left or 0), self._granted[server]
 
     def is_full(self, batch: int, slow: Collection[str]) -> bool:
         holding = any(tally.expiring for s, tally in self.tallies.items() if s not in slow)

@@ -117,6 +117,8 @@ class Workload:
         self.answering = 1.0  # and from a credit to its Activation
         self.slots = inf  # its part of a batch, where trips wait for slots
         self.step_seconds = deque[float](maxlen=STEPS_TIMED)
+        self.is_in_round = False  # whose batches are too small to keep the lanes busy
+        self._joined = 0.0  # gradients that this server has lately given a version
 
     @property
     def pace(self) -> float:
@@ -132,6 +134,8 @@ class Workload:
         by_lanes = max(
             2 * self.lanes + self._trips_in(away), self._trips_in(away + BACKLOG_SECONDS)
         )
+        if self.is_in_round and self.slots < inf:
+            return min(by_lanes, self._taken_in(away))
         return int(min(by_lanes, 2 * self.lanes + self._stepped_in(away + BACKLOG_SECONDS)))
 
     def note_pace(self, seconds: float) -> None:
@@ -139,6 +143,9 @@ class Workload:
 
     def note_slots(self, slots: float) -> None:
         self.slots = slots
+
+    def note_version(self, joined: int) -> None:
+        self._joined += 0.25 * (joined - self._joined)
 
     def note_loans(self, reach: float, lanes: int) -> None:
         self.reach, self.lanes = reach, lanes
@@ -161,6 +168,14 @@ class Workload:
         if not self.step_seconds:
             return FEWEST_TRIPS
         return self.slots * (1 + seconds / min(self.step_seconds))
+
+    def _taken_in(self, seconds: float) -> int:
+        """Counts a round's trips for the open version, and for those that may close in that time.
+
+        Each takes a pass and a step, one after the other. Any more trips would only age here.
+        """
+        slots, version = max(self.slots, self._joined), self.pace + min(self.step_seconds or [0])
+        return ceil(slots) + ceil(HEADROOM * slots * (seconds / version if version else 1))
 
     def _trips_in(self, seconds: float) -> int:
         return ceil(seconds / self.pace) if self.pace else 0

@@ -73,6 +73,7 @@ class CreditDesk:
         if plan.most_work > self.plan.most_work:  # which shortens every smaller office's lead
             self._changed.update(self._room)
         old, self.plan, self._allowance = self.plan, plan, plan.most_credit
+        self.workload.is_in_round = plan.is_exact
         is_same = (plan.keep, plan.waiting) == (old.keep, old.waiting)
         for session in () if is_same else self.sessions:
             waited, session.reserve = session.is_down_to_reserve, self._reserve_of(session)

@@ -12,6 +12,7 @@ from splitlap.protocol.shard.pipeline import Outcome, Pipeline
 from splitlap.protocol.shard.session import Stage, Trip
 
 TURNAROUNDS_AWAITED = 2
+FEW_SLOTS = 2  # of a server in a version: neither trip's passes could fill the other's round trip
 
 
 class Graphs:
@@ -47,6 +48,8 @@ class Graphs:
         """Tells whether a gradient is likely to return before its version's end takes its graph."""
         pipeline, workload = self.pipeline, self.workload
         ages = pipeline.bound and pipeline.on_current_weights
+        if ages and self._works_ahead:
+            return False
         return not ages or workload.turnaround < max(self._version_seconds, workload.pace)
 
     def most_at_once(self, spare: int, slots: float) -> int:
@@ -54,7 +57,7 @@ class Graphs:
 
         That is 0 if so few could not cover the wait for an office: drafts are then quicker.
         """
-        if not (self.bytes_each and self.pipeline.on_current_weights):
+        if self._works_ahead or not (self.bytes_each and self.pipeline.on_current_weights):
             return 0
         turnaround, pace = self.workload.turnaround, self.workload.pace
         fitting = (spare + self.held_bytes - 1) // self.bytes_each
@@ -65,6 +68,14 @@ class Graphs:
         # With more, the version would wait longer for this server if it slowed.
         needed = self.workload.lanes + ceil(TURNAROUNDS_AWAITED * turnaround / pace)
         return min(fitting, ceil(slots), needed)
+
+    @property
+    def _works_ahead(self) -> bool:
+        """Whether trips go to their offices in earlier versions, and are then refreshed.
+
+        A round leaves lanes idle, and its version would wait for a graph's whole round trip.
+        """
+        return self.workload.is_in_round and self.workload.slots <= FEW_SLOTS
 
     def give_up_late(self, now: float) -> None:
         """Gives such a trip's slot to another. It is refreshed, if it outlasts its graph."""

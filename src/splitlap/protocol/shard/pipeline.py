@@ -28,6 +28,7 @@ from splitlap.protocol.effects import Effect
 from splitlap.protocol.outcomes import Accumulate
 from splitlap.protocol.outcomes import Outcome as Outcome
 from splitlap.protocol.shard.admission import Costs
+from splitlap.protocol.shard.effects import AnchorPass
 from splitlap.protocol.shard.session import Session, Stage, Trip
 from splitlap.protocol.tier_messages import Plan
 
@@ -70,13 +71,14 @@ class Pipeline:
         self.ration = 0  # if it is slow, the most micro-batches in a pass, and the most slots
         self.slowest_seconds = 0.0  # that any office has taken to answer
         self._parked = 0
+        self._is_in_round = False
         self._places = count()
         self._last_kind = "forward"
 
     def follow(self, plan: Plan) -> None:
         self.is_slow = plan.most_credit == 0
         if plan.is_exact:
-            self.max_lag = 0
+            self.max_lag, self._is_in_round = 0, True
 
     def close_version(self) -> None:
         self.version += 1
@@ -228,6 +230,17 @@ class Pipeline:
         redone = [trip for trip in self.expiring(now) if trip.redone]
         return sum(trip.in_pass or not self._refresh_renews(trip) for trip in redone)
 
+    def is_awaited(self, running: Sequence[object]) -> bool:
+        """Tells whether a round's version waits for this server, whose passes share its cores.
+
+        Work for later versions can then wait for the step, when all lanes are idle.
+        """
+        if not (self._is_in_round and self.costs.pass_size == 1):
+            return False
+        ready = any(trip.stage is Stage.AWAITS_LANE for trip in self._ready)
+        is_due = ready and self.version == self.weights_version
+        return is_due or any(map(_makes_a_gradient, running))
+
     def next_pass(
         self,
         most_forwarded: int,
@@ -344,6 +357,8 @@ class Pipeline:
         lag, free_lanes = self.version - self.weights_version, self.costs.lanes - len(running)
         if not self.arrived or (lag and lag >= self.bound):
             return None
+        if self.bound and self.is_awaited(running):
+            return None
         if self.most_old_weights < self.bound and len(self.old_weights()) >= self.most_old_weights:
             return None  # since the next step would make these weights one more
         # Little's law: what is forwarded beyond K versions' worth of slots would come back stale.
@@ -364,6 +379,10 @@ class Pipeline:
         trip.computed_at = self.weights_version
         self.forwarded.pop(trip, None)
         self.forwarded[trip] = None
+
+
+def _makes_a_gradient(task: object) -> bool:
+    return isinstance(task, AnchorPass) or (isinstance(task, Pass) and task.kind == "backward")
 
 
 def _take_most_deserving(queue: list[Trip], most: int, now: float) -> list[Trip]:

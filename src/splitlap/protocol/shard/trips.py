@@ -177,6 +177,7 @@ class Trips:
                 self.budget.release(self.desk.bytes_of(trip.session))
 
     def close_version(self, now: float) -> None:
+        self.desk.workload.note_version(self.done)
         self.done = 0
         self.graphs.close_version(now)
 

@@ -1,0 +1,182 @@
+"""How long a round's step takes on the main job's tier: the simulator, with phi-1_5's times.
+
+    python -m benchmarks.studies.round_pace 'batch=8,16 pupils=1,40,380' 'step=2.5,0.6'
+
+Each argument is a grid over the fields of `Case`. Passes share their server and cost what they do
+in `benchmarks/paced_tier.py`. It times the middle of the first round, and saves nothing meanwhile.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from random import Random
+from typing import Any
+from unittest.mock import patch
+
+from benchmarks.paced_tier import COSTS, JITTER, LANES, SLOWNESS
+from benchmarks.studies.version_waits import sweep
+from simulator import generation
+from simulator.member import Member
+from simulator.scenario import TOKENS, TRIP_BYTES, OfficeSpec, Scenario, make_job
+from simulator.tier import Tier
+from simulator.world import World
+from splitlap.job import Train
+from splitlap.protocol.leader import round_crew
+from splitlap.protocol.shard.admission import Costs
+from splitlap.protocol.shard.pipeline import Pass
+from splitlap.protocol.status import ServerLoad
+
+TENSOR_BYTES = 2**19
+
+
+@dataclass(frozen=True)
+class Case:
+    offices: int = 100
+    pupils: int = 95
+    batch: int = 8
+    servers: int = 16
+    trip: float = 1.4  # seconds for both passes of a whole micro-batch, on a middling server
+    length: float = 1.0  # of a round's trips, as a share of that
+    step: float = 2.5  # seconds
+    max_lag: int = 3  # the job's
+    versions: int = 40  # that are timed, after a fifth as many
+    seed: int = 0
+
+
+class Shared:
+    """A server's cores, which its passes share equally."""
+
+    def __init__(self, member: Member) -> None:
+        self._member, self._counted_at, self._turn = member, 0.0, 0
+        self._left: dict[Callable[[], None], float] = {}
+
+    def use(self, seconds: float, then: Callable[[], None]) -> None:
+        self._count()
+        self._left[then] = seconds
+        self._plan()
+
+    def _count(self) -> None:
+        passed, self._counted_at = self._member.clock.now - self._counted_at, self._member.clock.now
+        self._left = {x: left - passed / len(self._left) for x, left in self._left.items()}
+        self._member._busy_seconds += passed if self._left else 0
+
+    def _plan(self) -> None:
+        self._turn += 1
+        if self._left:
+            seconds = max(0, min(self._left.values())) * len(self._left)
+            self._member.process.after(seconds, self._end_one, self._turn)
+
+    def _end_one(self, turn: int) -> None:
+        if turn == self._turn:
+            self._count()
+            del self._left[then := min(self._left, key=self._left.__getitem__)]
+            self._plan()
+            then()
+
+
+def paced(case: Case, seconds: Counter[str]) -> type[Member]:
+    class Paced(Member):
+        def __init__(self, name: str, *given: Any) -> None:
+            super().__init__(name, *given)
+            self._cores = Shared(self)
+            self._trip = case.trip * SLOWNESS[self.replicas.servers.index(name) % len(SLOWNESS)]
+            if not self.replicas.start.record.version:  # the main pass is not what is timed
+                self._trip /= 100
+
+        def occupy(self, trips: int, then: Callable[..., None], *arguments: Any) -> None:
+            task = arguments[0]
+            if hasattr(task, "trips") or hasattr(task, "loan"):
+                kind = task.kind if isinstance(task, Pass) else task.loan.kind
+                graph = task.trips[0].graph if isinstance(task, Pass) else task.graph
+                cost = COSTS[kind] + (COSTS["forward"] if kind == "backward" and not graph else 0)
+                cost *= case.length
+            else:
+                kind = {"AnchorPass": "anchor", "TargetPass": "target"}.get(type(task).__name__)
+                cost = COSTS[kind := kind or "held out"]
+            cost *= self._trip * self.rng.uniform(1 - JITTER, 1 + JITTER)
+            seconds[kind] += cost
+            self._cores.use(cost, lambda: then(*arguments))
+
+        def note_pace(self) -> None:
+            self.shard.set_pace(self._trip * case.length)
+
+        def _report(self) -> None:
+            self._cores._count()
+            busy, self._busy_seconds = min(1, self._busy_seconds), 0
+            load = ServerLoad(busy_share=busy, seconds_per_micro_batch=self._trip)
+            self.to_leader(self.shard.report(load))
+            self.process.after(1, self._report)
+
+    return Paced
+
+
+def scenario_of(case: Case) -> Scenario:
+    draws, versions = Random(case.seed), 2 * case.versions
+    chats = max(2, versions * case.batch // case.pupils)
+    offices = tuple(
+        OfficeSpec(
+            f"client-{number}",
+            per_epoch=chats + 4 if number < case.pupils else 4,
+            rtt=draws.uniform(0.08, 0.3),
+            bytes_a_second=draws.uniform(20, 50) * 1e6 / 8 * TRIP_BYTES / TENSOR_BYTES,
+            compute=0.3,
+            chats=chats if number < case.pupils else 0,
+        )
+        for number in range(case.offices)
+    )
+    train = Train(
+        sequence_length=TOKENS,
+        batch=128,
+        max_lag=case.max_lag,
+        max_staleness=10,
+        window=6,
+        merge_every=4,
+    )
+    return Scenario(
+        make_job(train, every_seconds=500),
+        offices,
+        case.servers,
+        costs=Costs(TRIP_BYTES, 2 * TRIP_BYTES, TRIP_BYTES // 4, TRIP_BYTES, 1, LANES),
+        drafts=True,
+        step_compute=case.step,
+        seed=case.seed,
+    )
+
+
+def measure(case: Case) -> str:
+    seconds = Counter[str]()
+    with (
+        patch.object(generation, "Member", paced(case, seconds)),
+        patch.object(round_crew, "batch_of_round", lambda *_: case.batch),
+        patch.object(Tier, "_require_within"),
+    ):
+        world = World(scenario_of(case))
+
+        def leader() -> Any:
+            return world.tier.generation and world.tier.generation.host.rules.leader
+
+        while not (leader() and leader().rounds.pupils):
+            world.clock.step()
+        first, marks = leader().version, []
+        for version in case.versions // 5, case.versions // 5 + case.versions:
+            while leader().version < first + version:
+                world.clock.step()
+            marks.append(world.clock.now)
+            if len(marks) == 1:
+                seconds.clear()
+    took = marks[1] - marks[0]
+    events = [x for log in world.referee.events.values() for x in log]
+    timed = range(first + case.versions // 5, first + case.versions // 5 + case.versions)
+    joined = [x for x in events if x.get("applied_at") in timed and x.get("side") != "client"]
+    trips, anchors = ([x for x in joined if x["event"] == kind] for kind in ("apply", "anchor"))
+    shares = ", ".join(f"{x} {own / took / case.servers:.0%}" for x, own in sorted(seconds.items()))
+    return (
+        f"{took / case.versions:.2f} s a step of {len(trips) / case.versions:.1f} trips and "
+        f"{len(anchors) / case.versions:.1f} anchors. Mean lag "
+        f"{sum(x['lag'] for x in trips) / len(trips):.1f}, "
+        f"{sum('kept_graph' in x for x in trips) / len(trips):.0%} kept a graph. Cores: {shares}"
+    )
+
+
+if __name__ == "__main__":
+    sweep(Case(), measure)
