@@ -150,7 +150,7 @@ class Generation:
             self.servers,
             MODEL,
             self.clock.now,
-            commit.score_in_seconds,
+            False,
             self._rollback,
             commit.gathers,
             commit.gathered_seconds,
@@ -242,12 +242,11 @@ class Generation:
             self.tier.finished(self.leader, finish)
             self.host.tell_rules(self.host.rules.finished, ended)
 
-        ended, wait = finish.ending != "regroup", finish.score_in_seconds
+        ended = finish.ending != "regroup"
         self.host.swap(
             swapped,
             running=False,
             ended=ended,
-            score_in_seconds=wait,
             history=finish.history,
             absences=None if ended else self._absences,
         )

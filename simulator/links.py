@@ -29,7 +29,6 @@ class Commit:
     leader: str = ""
     checkpoint: Reference | None = None
     running: bool = False
-    score_in_seconds: float = 0
     ended: bool = False
     gathers: bool = False
     history: History | None = None  # if it is newer than the checkpoint's

@@ -423,10 +423,8 @@ class Server:
             self._arrive(generation, True)
 
         before = self.commit
-        wait = 0 if before.running else before.score_in_seconds
-        wait = salvage.offer.score_in_seconds if salvage else wait
         changes = {"generation": before.generation + 1, "leader": self.name, "running": True}
-        self.swap(begin, **changes, score_in_seconds=wait)
+        self.swap(begin, **changes)
 
     def _has_failed(self, members: list[str]) -> bool:
         """Tells whether the last generation did, or has lost a server that this one could miss."""

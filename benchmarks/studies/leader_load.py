@@ -37,7 +37,8 @@ def measure(offices: int) -> float:
         return msgspec.msgpack.encode(t.Report(ServerLoad(seconds_per_micro_batch=0.1), loads))
 
     job = with_settings(Job(model=Model(name="any")), ["train.batch=32", "train.max_staleness=10"])
-    leader = Leader(job, 2, Record(number=1, accounts=accounts(500)), 2, SERVERS, "", 0, 1e9)
+    leader = Leader(job, 2, Record(number=1, accounts=accounts(500)), 2, SERVERS, "", 0)
+    leader.evaluator.is_owed, leader.evaluator.due_at = False, 1e9
     leader.set_roster(frozenset(owners))
     leader.directory.owners |= owners
     leader.directory.answered |= owners.keys()

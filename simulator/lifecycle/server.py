@@ -163,7 +163,7 @@ class Server:
             if self._can_get(each) and not self._history.row(each.number).scores:
                 self._history = self._history.with_kept(each.number, self._scores(each).scores)
         self._score(start)
-        commit = self._apply(commit, Open((self.name,), "m", (1, 1), True, tick, tick))
+        commit = self._apply(commit, Open((self.name,), "m", (1, 1), tick, tick))
         for each in filter(self._can_get, commit.awaited):
             commit = self._apply(commit, Arrive(each))
             self._referee.brought.discard(each)

@@ -60,7 +60,7 @@ from splitlap.wire.credentials import Identity
 
 JOB = Job(Model("m"), seed=7)
 HELD = replace(JOB, clients=replace(JOB.clients, fetch="approved"))
-OPEN = Open(("s0",), "", (1, 1), True, 0, 0)
+OPEN = Open(("s0",), "", (1, 1), 0, 0)
 S0, S1, BACKUP = Path("s0"), Path("s1"), Path("backup")
 
 

@@ -54,7 +54,7 @@ def leader(tmp_path, monkeypatch):
     Path("s0").mkdir()
     watch = Watch(open_server(Path("s0.invite")), tmp_path / "s0")
     asyncio.run(watch.take_commit())
-    asyncio.run(watch.apply(Open(("s0",), "", (64, 1000), True, 0, 0)))
+    asyncio.run(watch.apply(Open(("s0",), "", (64, 1000), 0, 0)))
     return watch
 
 

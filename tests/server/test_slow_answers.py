@@ -92,7 +92,7 @@ def test_a_slow_look_does_not_bring_back_the_job_from_before_it_was_resolved(clu
 
 @pytest.mark.parametrize(
     "step",
-    [Open(("s0",), "m", (1, 1), True, 0, 0), End(ENDED, JOB, OFFICES)],
+    [Open(("s0",), "m", (1, 1), 0, 0), End(ENDED, JOB, OFFICES)],
     ids=["begins", "ends"],
 )
 def test_a_slow_look_does_not_undo_the_servers_own_commit(cluster, watch, hold, step):

@@ -69,7 +69,7 @@ OLD, NEW = ("a", "b", "c"), ("x", "y", "z")
 
 
 def opening(leader):
-    return Open((leader,), "m", (1, 1), True, 0, 0)
+    return Open((leader,), "m", (1, 1), 0, 0)
 
 
 def saving(kept):

@@ -37,11 +37,20 @@ LEAST_LOSS = 1e-9  # to divide by
 MOST_POINTS = 500
 
 
-class Gathered(Struct, frozen=True):
+class Subject(Struct, frozen=True):
+    """What a later generation needs, to finish the scoring of a checkpoint on the job's way."""
+
+    candidate: Candidate
+    block: tuple[int, int]
+    passes: dict[str, int]  # of those who count answers, unless none
+
+
+class Gathered(Struct, frozen=True, omit_defaults=True):
     """An evaluation so far. It can take longer than a generation lasts."""
 
     checkpoint: int = -1
     scores: Scores = {}
+    subject: Subject | None = None  # an ending's has none, and asks more: see `StartEvaluation`
 
 
 class History(CheckBook, frozen=True):
@@ -55,6 +64,7 @@ class History(CheckBook, frozen=True):
     ratios: dict[str, float] = field(default_factory=dict)  # each one's last loss over the curve
     lows: Scores = field(default_factory=dict)  # each one's best score, plus its own rises
     gathered: Gathered = Gathered()
+    due_seconds: float = 0  # when the next scoring is, by the job's clock
     rose_at: Candidate | None = None  # the steps at which a rise began, if it may yet pass
     rose_for: tuple[str, ...] = ()  # the offices that have been there for a score since
     doubted_by: tuple[str, ...] = ()  # the `doubters` at the last ending, until they compare again
@@ -114,6 +124,8 @@ class History(CheckBook, frozen=True):
         rival = self.rival if self.rival in kept else None
         history = replace(self, rival=rival, held=tuple(x for x in self.held if x in kept))
         history = replace(history, lowest=self.lowest if self.lowest in kept else 0)
+        if self.gathered.subject and self.gathered.checkpoint not in kept:
+            history = replace(history, gathered=Gathered())
         if self.best_checkpoint not in kept:
             history = replace(history.with_best(start)._undoubted(), rise=0, latest_checkpoint=-1)
         return history._pruned()
@@ -156,7 +168,16 @@ class History(CheckBook, frozen=True):
         return self.gathered.scores if self.gathered.checkpoint == checkpoint else {}
 
     def with_gathered(self, checkpoint: int, scores: Scores) -> "History":
-        return replace(self, gathered=Gathered(checkpoint, self.gathered_for(checkpoint) | scores))
+        so_far = self.gathered if self.gathered.checkpoint == checkpoint else Gathered(checkpoint)
+        return replace(self, gathered=replace(so_far, scores=so_far.scores | scores))
+
+    def with_subject(self, subject: Subject) -> "History":
+        number = subject.candidate.number
+        return replace(self, gathered=Gathered(number, self.gathered_for(number), subject))
+
+    def without_subject(self) -> "History":
+        """Gives up a scoring on the way. No ending may take its scores, which lack recital."""
+        return replace(self, gathered=Gathered()) if self.gathered.subject else self
 
     def with_batches(self, batches: int) -> "History":
         """Sets the number of held-out micro-batches.
@@ -263,6 +284,7 @@ class History(CheckBook, frozen=True):
         points = tuple(each for each in self.points if each.checkpoint <= self.best_checkpoint)
         rival = self.rival if (self.rival or 0) < self.best_checkpoint else None
         history = replace(self, latest_checkpoint=-1, rise=0, rival=rival, rose_at=None, lowest=0)
+        history = history.without_subject()
         ratios = _ratios(self.best, points[-1].loss) if points else {}
         checks = {
             name: tuple(each for each in own if each.checkpoint <= self.best_checkpoint)

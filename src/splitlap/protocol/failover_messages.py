@@ -76,7 +76,7 @@ class Offer(Message, frozen=True):
     digest: str  # of the ledger and the weights
     reference: Retired
     servers: int  # in its generation
-    score_in_seconds: float = 0
+    score_in_seconds: Retired = 0.0
     lines: Retired = None
     rounding: str = ""  # a digest of the block that offices hold, in which processors may differ
     unsaved_seconds: float = 0  # that its work took, and would take again

@@ -69,8 +69,6 @@ SHORT_SECONDS, FIRST_YIELD_GAP_SECONDS, LONGEST_YIELD_GAP_SECONDS = 8.0, 120.0, 
 STUCK_DRAIN_SECONDS = 30.0
 LEAVE_SECONDS = 80.0  # systemd kills a service 90 s after it has asked it to stop
 STUCK_LEAVE_SECONDS = 10.0  # for a server that is restarting to show itself
-SCORES_AWAITED_SECONDS = 5.0  # by a server that leaves or joins
-LONGEST_UNSCORED_SECONDS = 300.0  # then a join waits, or joins could cut every scoring short
 AWAY_SECONDS = 30.0  # after it has left, for its revocation to arrive
 REGROUP_SECONDS = 5.0  # about what one costs the whole tier
 QUICK_SAVE_SECONDS = 1.0  # a regrouping may as well commit first, which keeps the moments exact
@@ -124,9 +122,6 @@ class Failover(Core):
         self._given_up: tuple[int, str] | None = None  # the last one that got none in time
         self._copying_since = now
         self._stalls = Stalls(name, now)
-        self._parting_since = inf  # a member is to go
-        self._joining_since = inf
-        self._unscored = (-inf, now)  # the last checkpoint scored, and when a later one began to be
         self._unreached_by: set[str] = set()
         self._short_since, self._yields_from, self._yield_gap = inf, now, FIRST_YIELD_GAP_SECONDS
 
@@ -196,8 +191,7 @@ class Failover(Core):
                 self._stands_from = max(self._stands_from, now + HEAD_START_SECONDS)
         self.phase, self.leader, self._members, self._heard_at = "resting", None, [], {}
         self._is_member = self._probing = self._draining = False
-        self._offers, self._joining_since = {}, inf
-        self._unreached_by, self._short_since, self._parting_since = set(), inf, inf
+        self._offers, self._unreached_by, self._short_since = {}, set(), inf
         self._due_at = now + (ENDED_REST_SECONDS if self.view.ended else REST_SECONDS)
 
     def leave(self, now: float) -> None:
@@ -568,7 +562,6 @@ class Failover(Core):
         if self.phase == "probing":
             self._open(able)
         elif self.leader is not None and len(able) > len(self._members):
-            self._joining_since = min(self._joining_since, self.now)
             self._newcomers = set(able) - set(self._members)
             self._regroup(self.leader, all_stay=True)
 
@@ -663,15 +656,10 @@ class Failover(Core):
         is_sick = self.name in self.probation.out(now) and len(self._members) > 1
         leader.put_off_regrouping(self._cannot_save and not is_left)
         if is_left or is_sick or lineup.must_go(now).keys() & self._members:
-            self._parting_since = min(self._parting_since, now)
             leader.note_deadline()
             self._regroup(leader)
 
     def _regroup_for_newcomers(self, leader: Leader) -> None:
-        if leader.evaluator.scoring and self._unscored[0] != leader.history.latest_checkpoint:
-            self._unscored = leader.history.latest_checkpoint, self.now
-        if self._draining and self._join_is_urgent(leader):
-            leader.hurry()
         newcomers = set(self.lineup.eligible(self.view.servers, self.now)) - set(self._members)
         # They fetch the newest checkpoint, and all would wait if that were replaced meanwhile.
         is_early = self._is_large and leader.is_about_to_commit
@@ -702,12 +690,6 @@ class Failover(Core):
             self.end("a server is leaving, and too few are up to save the tier's work", now)
         elif self._loses_a_member and is_stuck and not view.stop_requested:
             self.end("the checkpoint before a regrouping cannot be saved", now)
-
-    def _join_is_urgent(self, leader: Leader) -> bool:
-        """Whether to leave a scoring under way to the next generation, which has the newcomer."""
-        has_waited = self.now - self._joining_since > SCORES_AWAITED_SECONDS
-        is_overdue = self.now - self._unscored[1] > LONGEST_UNSCORED_SECONDS
-        return has_waited and not (is_overdue or leader.evaluator.holds_up_barrier(self.now))
 
     def _is_worth_regrouping(self, newcomers: int) -> bool:
         """Tells whether they could have repaid a regrouping since the last planned stop."""
@@ -746,8 +728,6 @@ class Failover(Core):
         staying = len(set(self._members) - self.lineup.slow) - bool(self._unfitness)
         hands_on = all_stay and self._is_large and self._began_upgraded and staying >= WITNESSES
         leader.request("hand on" if hands_on else "regroup")
-        if self.now - self._parting_since > SCORES_AWAITED_SECONDS:
-            leader.hurry()
 
     def _stand_down(self, reason: str) -> None:
         self.log("resign", reason=reason)

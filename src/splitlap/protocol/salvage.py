@@ -148,7 +148,6 @@ class Unsaved(Generic[T]):
             digest,
             reference=None,
             servers=self.servers,
-            score_in_seconds=self.merged.score_in_seconds if self.merged else 0,
             rounding=rounding,
             unsaved_seconds=record.seconds - base.seconds,
             last_of=self.merged.last_of if self.merged else (),

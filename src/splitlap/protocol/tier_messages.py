@@ -9,7 +9,7 @@ from typing import Any, Literal
 from msgspec import Struct, field
 
 from splitlap.protocol.evaluation import Scores
-from splitlap.protocol.ledger import Account
+from splitlap.protocol.ledger import Account, BlockId
 from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.messages import Hello, Message
 from splitlap.protocol.ranges import Ranges
@@ -270,7 +270,7 @@ class Merged(Message, frozen=True):
     seconds: float
     is_barrier: bool
     may_save: bool  # no verdict or score forbade a barrier here
-    score_in_seconds: float
+    score_in_seconds: Retired = 0.0
     shifts: Retired = None
     accounts: dict[str, Account] = field(default_factory=dict)  # those that have changed
     lines: dict[str, bytes] = field(default_factory=dict)  # by server
@@ -294,6 +294,11 @@ class StartEvaluation(Message, frozen=True):
     spares_saves: bool = False  # no checkpoint waits for the end of this round
     is_check: bool = False  # of right answers, which a job with scoring off makes too
     is_ahead: bool = False  # of the open checkpoint's commit, and on its weights
+    overtaken: BlockId | None = None  # the block of `kept`, if an earlier generation began on it
+
+
+class EndEvaluation(Message, frozen=True):
+    """Calls off the round, if it is still under way. Only with `Begin.current`."""
 
 
 ToLeaderMessage = (
@@ -314,4 +319,5 @@ ToShardMessage = (
     | Merged
     | Committed
     | StartEvaluation
+    | EndEvaluation
 )

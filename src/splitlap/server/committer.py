@@ -123,10 +123,10 @@ async def open_generation(
     servers, shape = watch.roster.servers, (engine.shape.width, engine.shape.client.size)
     if not servers.keys() >= set(members):
         raise GenerationOver("a server has been revoked")
-    mark, is_same = secrets.randbits(48), job == start.job
+    mark = secrets.randbits(48)
     offer = salvage.offer if salvage else None
     rollback = watch.own_commit.running and not salvage
-    step = Open(tuple(members), engine.fingerprint, shape, is_same, mark, time.time(), offer)
+    step = Open(tuple(members), engine.fingerprint, shape, mark, time.time(), offer)
     await watch.apply(replace(step, follows_defect=bool(defect)))
     commit, addresses = watch.own_commit, {name: servers[name] for name in members}
     restore = restore_mark(commit.restores, commit.generation)
@@ -182,7 +182,7 @@ class Committer:
             list(begin.members),
             watch.own_commit.model,
             time.monotonic(),
-            watch.own_commit.score_in_seconds,
+            begin.job != start.job or watch.own_commit.is_unjudged,
             begin.rollback,
             watch.own_commit.gathers,
             watch.own_commit.gathered_seconds,
@@ -327,7 +327,7 @@ class Committer:
         elif found := self._found or await self._find_again(2 * CENSUS_SECONDS):
             close = endings.after_finding(found, leader.history, leader.measures.record)
         else:
-            close = Close(effect.history, effect.start, effect.preferred, effect.score_in_seconds)
+            close = Close(effect.history, effect.start, effect.preferred)
             close = replace(close, is_doubted=effect.is_doubted, is_unscored=effect.is_unscored)
             if effect.ending != "regroup":
                 await prune_everywhere(self.watch, self.copies)

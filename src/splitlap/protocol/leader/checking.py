@@ -1,7 +1,8 @@
 """Whom the leader asks to count their right answers, besides those who score by its clock.
 
-An office with short hours may miss every evaluation. So it is asked when it comes, which shows what
-it lost while it was away, and before it goes, which shows what it has learnt.
+An office with short hours may miss every evaluation. So one that has missed the last is asked when
+it comes, which shows what it lost while it was away. Any is asked before it goes, which shows what
+it has learnt.
 """
 
 from collections import Counter
@@ -16,7 +17,7 @@ MOST_TRIES = 3  # for one office and checkpoint
 class Checking:
     def __init__(self, directory: Directory) -> None:
         self._directory = directory
-        self.arrived: set[str] = set()  # after an absence, and not asked since
+        self.arrived: set[str] = set()  # after they had missed a scoring, and not asked since
         self._asked_at: dict[str, int] = {}  # each one's own steps, when it was last asked
         self._tries: Counter[str] = Counter()
         self._tried_on = 0

@@ -65,7 +65,7 @@ class Leader(Core):
         servers: list[str],
         model: str,
         now: float,
-        score_in_seconds: float = 0,
+        scores_start: bool = False,
         rollback: bool = False,
         resumed: bool = False,
         gathered_seconds: float = 0,
@@ -79,6 +79,7 @@ class Leader(Core):
         """Leads one generation from a checkpoint's record, or from a `salvage` of later work.
 
         Unless that `is_planned`, no office is let in before it has been committed.
+        `scores_start`: though no scoring is due, as before other settings take effect.
         `gathered_seconds` is how long earlier generations have waited since the resume.
         """
         super().__init__()
@@ -105,8 +106,8 @@ class Leader(Core):
         )
         self.broker = Broker(self.placement, self.batching, self.measures)
         self.cadence = Cadence(job.checkpoint, now, start.version, now, now)
-        score_at = now + score_in_seconds
-        self.evaluator = Evaluator(self, servers, self.directory, self.measures, score_at)
+        directory, measures = self.directory, self.measures
+        self.evaluator = Evaluator(self, servers, directory, measures, scores_start, current)
         self.rounds = Rounds(self.directory, self.measures, self.evaluator)
         for pupil in book.pupils:
             self.log("round", client=pupil, round=book.calls(pupil))
@@ -126,8 +127,6 @@ class Leader(Core):
         self.puts_off_regrouping = False  # while its checkpoint could not be saved
         self._has_deadline = False  # for a regrouping, since a member must go
         self.holds_sum = holds_sum  # the last checkpoint has gradients for a last merge to step
-        self._is_urgent = False
-        self._start_unscored = not score_in_seconds  # a checkpoint never holds its own score
         self._work_at_barrier = self._folded_at_barrier = 0
         self._block_blew_up = False
         self._has_results, self._servers_limit = False, True
@@ -313,10 +312,6 @@ class Leader(Core):
     def note_deadline(self) -> None:
         self._has_deadline = True
 
-    def hurry(self) -> None:
-        """Has a regrouping leave a scoring under way to the next generation."""
-        self._is_urgent = True
-
     def request(self, what: Request) -> None:
         self._requests.add(what)
         if what == "stopped":
@@ -366,10 +361,8 @@ class Leader(Core):
             return
         self._move_clients()
         is_midway = self.measures.is_in_round  # at a high rate, so its loss says little
-        if now >= self.evaluator.due_at and not (
-            is_midway or self._request or self.measures.ending()
-        ):
-            self.evaluator.score(record, now)
+        if not (is_midway or self._request or self.measures.ending()):
+            self.evaluator.score_if_due(record, now)
         self.log("commit", **commit_fields(record))
 
     def _note_accounts(self, server: str, accounts: dict[str, Account]) -> None:
@@ -395,9 +388,8 @@ class Leader(Core):
                 self._began_at = now
                 self.directory.restart_wait(now)
         for client in self.directory.take_rereads():
-            self.evaluator.forget(client)
+            self.evaluator.note_reread(client)
             self.anchoring.withdraw(client)
-            self._start_unscored |= self.evaluator.is_at_scored_start
             self.measures.count_work()  # or the job might end without the new text
         if now - self._swept_at >= self.measures.sweep_seconds:
             self._sweep()
@@ -409,6 +401,7 @@ class Leader(Core):
         if not (self.finished or self._unready):
             self.evaluator.advance(now)
             self._advance()
+            self.evaluator.close_list()
         return self.take_effects()
 
     def _sweep(self) -> None:
@@ -434,6 +427,7 @@ class Leader(Core):
                 self._broadcast(self.weights)
         if self.progress:
             self.evaluator.expect(self.seconds / self.progress)
+        self.evaluator.note_time(self.now)
         self._offer_lanes(self.broker.review(self.now, self.plan.draining), {})
         if self.job.train.bound:  # with K = 0 all wait for a move, so those follow a commit
             self._move_clients()
@@ -503,8 +497,7 @@ class Leader(Core):
         self.measures.note_start()
         self.cadence.count_from(self.version, self.now)
         self._sweep()
-        if self._start_unscored:
-            self.evaluator.put_off(self.now)
+        self.evaluator.note_start(self.now)
 
     def _expected(self) -> set[str]:
         if self.rounds.pupils:
@@ -530,7 +523,7 @@ class Leader(Core):
     def _advance(self) -> None:
         request = self._request_in_force()
         ending, started = self._ending(request), self.measures.started_at is not None
-        if self._start_unscored and started and ending in (None, "regroup", "diverged"):
+        if self.evaluator.is_owed and started and ending in (None, "diverged"):
             self._score_start(self._has_work_to_save(ending), hurry=ending == "diverged")
         if ending == "diverged" and self._can_save(ending):
             self._finish(ending)
@@ -555,13 +548,9 @@ class Leader(Core):
         return self.measures.ending() or request or self._for_rounds()
 
     def _request_in_force(self) -> Exit | None:
-        """A regrouping has to wait for the scores anyway, so training goes on until they are in.
-
-        Likewise for an open checkpoint, before whose commit it could not begin its own.
-        """
+        """Training goes on while a regrouping could not yet begin its own checkpoint."""
         awaits_commit = self.open is not None and self.plan.admitting and not self._has_deadline
-        can_wait = awaits_commit or (self.evaluator.scoring and not self._is_urgent)
-        return None if self._request == "regroup" and can_wait else self._request
+        return None if self._request == "regroup" and awaits_commit else self._request
 
     def _has_work_to_save(self, ending: Exit | None) -> bool:
         if self._has_new_work():
@@ -577,7 +566,8 @@ class Leader(Core):
             return self.open is None and not self.evaluator.scoring
         if self._has_salvage and not ending and self._awaits_offices():  # they may owe scores
             return False
-        return self.open is None and not self.evaluator.holds_up_barrier(self.now)
+        is_held = self.evaluator.holds_up_barrier(self.now) and not self._request
+        return self.open is None and not is_held
 
     def _situation(self, ending: Exit | None, admitting: bool, is_asked: bool) -> Situation:
         batching, train, now = self.batching, self.job.train, self.now
@@ -585,13 +575,12 @@ class Leader(Core):
         can_save, has_work = self._can_save(ending), self._has_work_to_save(ending)
         is_overdue = started and can_save and has_work and self.cadence.is_overdue(now)
         is_full = batching.is_full(self.batch, slow)
-        is_hurried = self._is_urgent and ending == "regroup"
         return Situation(
             bound=train.bound,
             is_admitting=admitting,
             is_ending=ending is not None,
             is_asked_to_end=is_asked,
-            awaits_scores=bool(self.evaluator.scoring) and not is_hurried,
+            awaits_scores=bool(self.evaluator.scoring) and not self._leaves_scoring(ending),
             is_full=is_full,
             is_idle=self._is_idle(admitting),
             has_gradients=batching.total("done") > 0,
@@ -610,6 +599,17 @@ class Leader(Core):
             is_late=train.bound > 0 and not self.cadence.can_wait(now),
             has_old_steps=now - self._all_saved_at > LONGEST_DELAY_SECONDS,
         )
+
+    def _leaves_scoring(self, ending: Exit | None) -> bool:
+        """Tells whether a scoring under way is left to the next generation.
+
+        A job that is about to end has no use for a newcomer, but must let a server go.
+        """
+        if self.evaluator.scoring is None or self.puts_off_regrouping:
+            return False
+        if self._has_deadline and "regroup" in self._requests:
+            return True
+        return ending == self._request == "regroup" and not self.rounds.wants_rest
 
     def _is_idle(self, admitting: bool) -> bool:
         awaits_mover = admitting and self.placement.is_moving(self.now)
@@ -653,12 +653,14 @@ class Leader(Core):
         """
         is_unsure = self.directory.suspects or self.history.may_have_diverged
         has_ended_turn = not ending and self._is_a_turn()
-        if self.measures.started_at is not None and (is_unsure or has_ended_turn):
+        if self.measures.started_at is None or self._request:
+            return
+        if is_unsure or has_ended_turn:
             self.evaluator.score(self.measures.record, self.now)
 
     def _score_ahead(self, checkpoint: OpenCheckpoint, ending: Exit | None) -> None:
         """Begins the scoring or the check with which `_wrap_up` would follow the commit."""
-        if ending == "diverged" or self._start_unscored or self._awaits_offices():
+        if ending == "diverged" or self.measures.started_at is None or self._awaits_offices():
             return
         record, rounds = checkpoint.outline(), self.rounds
         if record.work == self.measures.record.work:
@@ -694,7 +696,6 @@ class Leader(Core):
         barrier_is_near = has_work and (due or self.batching.is_idle(self.plan.admitting))
         is_time = hurry or barrier_is_near or self._is_new or not self._awaits_offices()
         if is_time and self.evaluator.scoring is None and self.open is None:
-            self._start_unscored = False
             self.evaluator.score_start(self.measures.record, self.now)
 
     def _awaits_offices(self) -> bool:
@@ -817,7 +818,6 @@ class Leader(Core):
             self._merge_ledger.close(self._merged(barrier), self.directory.accounts)
         if barrier:
             self._open_checkpoint(is_last=is_last)
-            self._start_unscored &= self.measures.started_at is None
             self.evaluator.note_barrier(self.now)
 
     def _open_checkpoint(self, is_salvage: bool = False, is_last: bool = False) -> None:
@@ -886,7 +886,7 @@ class Leader(Core):
 
     def _merged(self, is_barrier: bool) -> t.Merged:
         """Describes the merge that is closing, but for what the servers have yet to report."""
-        measures, evaluator, now = self.measures, self.evaluator, self.now
+        measures = self.measures
         return t.Merged(
             self.version,
             self.merges,
@@ -894,12 +894,14 @@ class Leader(Core):
             measures.seconds,
             is_barrier,
             not self.has_diverged,
-            0 if self._start_unscored else evaluator.seconds_to_spare(now),
             turns=dict(measures.crew.turns.by_office),
             last_of=tuple(self.servers) if self._unready else (),
         )
 
     def _wrap_up(self, ending: Exit) -> None:
+        if self._leaves_scoring(ending):
+            self._finish("regroup")
+            return
         record, then = self.measures.record, self._after_rest(ending)
         if then is Next.CHECK:
             return
@@ -937,8 +939,6 @@ class Leader(Core):
     def _finish(self, ending: Exit) -> None:
         self.finished, self._has_ended_job = True, ending != "regroup"
         self.log("finish", ending=ending)
-        goes_on = ending == "regroup" and not self._start_unscored
-        wait = self.evaluator.seconds_to_spare(self.now) if goes_on else 0
         last, model = self.measures.record, self.handover
         scored = last.trained if model.number == last.number or model.stands_in else model.number
         self.evaluator.note_doubt(last.accounts, scored)
@@ -947,12 +947,13 @@ class Leader(Core):
         model, start = last.handover(history, ending == "diverged"), last.number
         if ending != "regroup":
             history, model = history.handing_over(model.number, last.candidate), model.at_ending()
+            history = replace(history.without_subject(), due_seconds=0)
         if ending not in ("regroup", "stopped"):
             history = replace(history, ended_at=last.steps)
         if ending == "diverged":
             history, start = history.back_at_best(), model.number
         doubts = model.is_doubted, model.is_unscored
-        self.emit(Finish(ending, history, start, model.number, wait, *doubts))
+        self.emit(Finish(ending, history, start, model.number, *doubts))
 
     def _broadcast(self, message: Message) -> None:
         for server in self.servers:

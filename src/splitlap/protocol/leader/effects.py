@@ -44,6 +44,5 @@ class Finish(Effect):
     history: History  # a checkpoint never holds its own score
     start: int  # the checkpoint to go on from
     preferred: int  # and the one to hand over
-    score_in_seconds: float = 0  # after a regrouping; 0: the next generation scores its start
     is_doubted: bool = False  # `preferred` waits for the operator
     is_unscored: bool = False

@@ -1,5 +1,11 @@
 """The leader's part in held-out loss: has the servers score a checkpoint, and keeps the history.
 
+1. A scoring has a list: the offices that are here as it begins. One that drops out and is soon back
+   stays on it. Whoever comes later belongs to the next, unless too few have scored for a verdict.
+2. Scorings come by the job's clock. No regrouping waits for one or begins one: the next generation
+   asks those who are missing, on the same checkpoint.
+3. A stop calls off a scoring on the way, since the last checkpoint's takes its place.
+
 A checkpoint after which all would wait for its scores is scored *ahead*, while it is being saved.
 Those scores are set aside until its commit, so the history knows only committed checkpoints.
 """
@@ -15,7 +21,7 @@ from splitlap.protocol import marks, recital
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.answers import Standing
 from splitlap.protocol.effects import Core
-from splitlap.protocol.evaluation import Candidate
+from splitlap.protocol.evaluation import Candidate, Subject
 from splitlap.protocol.leader.checking import Checking
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import KeepScores, ToShard
@@ -47,24 +53,32 @@ class Evaluator:
         servers: Sequence[str],
         directory: Directory,
         measures: Measures,
-        due_at: float,
+        scores_start: bool = False,
+        is_current: bool = True,
     ) -> None:
         self.core, self.servers, self.directory, self.measures = core, servers, directory, measures
         self._start = start = measures.record
+        self._is_current = is_current  # see `Rollout.is_current`
         history = start.history.with_batches(measures.job.train.scored_batches)
         self.history = replace(
             history, ancestors=tuple(sorted(inherited(measures.job) - {UNNAMED}))
         )
+        if scores_start or start.history.latest_checkpoint < 0:
+            self.history = replace(self.history, due_seconds=0)
         self._rose_at = self.history.rose_at  # the first of this turn's scores that rose
         self.loss_rose = self.history.diverged and not measures.crew.turns.are_taken
         self._start_was_scored = start.history.latest_checkpoint == start.trained > 0
         self.scoring: Record | None = None
-        self.due_at = due_at
+        self.due_at = measures.now + max(0, self.history.due_seconds - measures.seconds)
+        # As soon as the offices are here, and need not wait for a commit.
+        self.is_owed = self.due_at <= measures.now or bool(self.history.gathered.subject)
         self._began_at = self._kept_at = self._rests_until = measures.now
         self._awaited: set[str] = set()  # servers
         self._order = t.StartEvaluation()
         self._set_aside: list[t.Scored] = []
-        self._is_void = False  # the checkpoint that is scored ahead will never be committed
+        self._is_void = False  # it is called off, or its checkpoint will never be committed
+        self._late: set[str] = set()  # by rule 1
+        self._listed_at = measures.now
         self._catching_up = False  # at the end, offices that missed the start score the base
         self._caught_up: set[str] = set()  # who has been asked to
         self._has_retried_base = False
@@ -95,7 +109,7 @@ class Evaluator:
     def check(self, newest: Record, now: float, only: set[str] | None = None) -> bool:
         """Has those who are here count their right answers. Tells whether counts are to come."""
         owing = self._checking.owing(self.history.standings(newest.weights_from), newest)
-        asked = owing if only is None else owing & only
+        asked = (owing if only is None else owing & only) - self._late
         if asked and self.scoring is None:
             self._checking.note_asked(asked, newest)
             others = frozenset(self.directory.accounts.keys() - asked)
@@ -109,6 +123,21 @@ class Evaluator:
     def _is_ahead(self) -> bool:
         return self.scoring is not None and self.scoring.number > self.measures.record.number
 
+    @property
+    def listed(self) -> set[str]:
+        """Names the offices that are here, but for those who belong to the next scoring."""
+        return self.directory.owners.keys() - self._late
+
+    def close_list(self) -> None:
+        """Call it once all that follows from the end of a round has begun."""
+        if self.scoring is None:
+            self._late, self._listed_at = set(), self.measures.now
+
+    def score_if_due(self, record: Record, now: float) -> None:
+        if now >= self.due_at:
+            self.is_owed |= self.scoring is not None and self._order.is_check
+            self.score(record, now)
+
     def note_commit(self, record: Record, now: float) -> None:
         """Takes in the scores that were ahead of it."""
         if self.scoring and self.scoring.number == record.number:
@@ -117,7 +146,14 @@ class Evaluator:
                 self._gather(record, part, now)
 
     def note_abandoned_checkpoint(self) -> None:
-        self._is_void = self._is_ahead
+        self._is_void |= self._is_ahead
+
+    def _call_off(self) -> None:
+        """Applies rule 3. The base model's scores are needed in any case."""
+        if self._is_current and self.scoring and self.scoring.trained and not self._order.last:
+            self._is_void = True
+            for server in sorted(self._awaited):
+                self.core.emit(ToShard(server, t.EndEvaluation()))
 
     def _check_those_on_the_move(self, now: float) -> None:
         if self.history.checks and now - self._looked_at >= self.measures.sweep_seconds:
@@ -167,7 +203,9 @@ class Evaluator:
     @property
     def fallbacks(self) -> set[int]:
         """The checkpoints that a job which diverges may go back to."""
-        return {*self.history.to_keep, *([self.scoring.number] if self.scoring else [])}
+        subject = self.history.gathered.subject
+        scored = self.scoring or (subject and subject.candidate)
+        return {*self.history.to_keep, *([scored.number] if scored else [])}
 
     @property
     def is_at_scored_start(self) -> bool:
@@ -182,9 +220,10 @@ class Evaluator:
         is_first = not self.measures.record.trained and now - self._began_at < BASE_AWAITED_SECONDS
         return self.scoring is not None and (is_first or self.is_at_scored_start)
 
-    def seconds_to_spare(self, now: float) -> float:
-        """Returns the time until the next evaluation."""
-        return 0 if self.scoring else max(0, self.due_at - now)
+    def note_time(self, now: float) -> None:
+        """Keeps the time of the next scoring, for whichever generation comes next."""
+        wait = 0 if self.is_owed else max(0, self.due_at - now)
+        self.history = replace(self.history, due_seconds=wait and self.measures.seconds + wait)
 
     def wants_checkpoint(self) -> bool:
         """Tells whether the job has come far enough in its epochs to need another score.
@@ -200,6 +239,11 @@ class Evaluator:
     def note_barrier(self, now: float) -> None:
         if self.wants_checkpoint():
             self._stage, self.due_at = None, now
+        self.is_owed &= self.measures.started_at is None
+
+    def note_reread(self, client: str) -> None:
+        self.forget(client)
+        self.is_owed |= self.is_at_scored_start
 
     def forget(self, client: str) -> None:
         """Drops an office's scores after a reread, unless its held-out text is as it was."""
@@ -235,8 +279,11 @@ class Evaluator:
         else:  # a reread may change what it vouches for, and no weight
             own = tuple(x for x in checks.get(client, ()) if x.digest == texts.chats_digest)
             self.history = replace(self.history, checks=checks | {client: own})
-        if self.measures.now - self._left_at.get(client, self._led_since) > RETURN_SECONDS:
+        if all(each.checkpoint < self.history.latest_checkpoint for each in checks.get(client, ())):
             self._checking.arrived.add(client)
+        came_at, _ = self.directory.stays[client]
+        if self.scoring and came_at > self._listed_at and not self._is_expected(client, came_at):
+            self._late.add(client)
         if texts and texts.split not in ("", splits.get(client)):
             self.history = replace(self.history, splits=splits | {client: texts.split})
 
@@ -264,6 +311,8 @@ class Evaluator:
         self.kept_out_at = now
 
     def note_stop(self) -> None:
+        if not self.is_stopping:
+            self._call_off()
         self.is_stopping = True
 
     def note_moves(self, clients: Iterable[str]) -> None:
@@ -272,8 +321,9 @@ class Evaluator:
     def lift_stop(self) -> None:
         self.is_stopping, self.moved = False, set()
 
-    def put_off(self, now: float) -> None:
-        self.due_at = now + LEAST_EVALUATION_GAP_SECONDS
+    def note_start(self, now: float) -> None:
+        if self.is_owed:
+            self.due_at = now + LEAST_EVALUATION_GAP_SECONDS
 
     def score_last(self, newest: Record, now: float) -> bool:
         """Scores the last checkpoint. First, those who missed the start score the base."""
@@ -283,7 +333,7 @@ class Evaluator:
         if self.scoring is None and self.scored_last == newest.trained:
             self._reopen_for_arrivals(newest.trained)
         unscored = self._present() - self._scored_base() | self._untested()
-        unscored -= self._caught_up
+        unscored -= self._caught_up | self._late
         has_use = newest.trained or self.history.began_untrained
         if self.scoring is None and unscored and has_use:
             self._caught_up |= unscored
@@ -295,7 +345,7 @@ class Evaluator:
     def _reopen_for_arrivals(self, number: int) -> None:
         """Those who have come since its scoring ended score it too. The others' scores stand."""
         scores = self.history.row(number).scores
-        arrived = self._present() - self._asked - scores.keys()
+        arrived = self._present() - self._late - self._asked - scores.keys()
         if self.history.batches and any(self._tries[number, x] < MOST_TRIES for x in arrived):
             history = self.history.with_gathered(number, scores)
             self.scored_last, self.history = -1, replace(history, latest_is_open=True)
@@ -307,7 +357,7 @@ class Evaluator:
         if not (here := owing & self.directory.owners.keys()):
             return self._may_return(owing, now)
         self._checks.update((newest.trained, client) for client in here)
-        self._caught_up, self.scored_last = self._caught_up - here, -1
+        self._caught_up, self._late, self.scored_last = self._caught_up - here, set(), -1
         book = marks.without_first_taught(self.history.marks, here)
         self.history = replace(self.history, marks=book, latest_is_open=True)
         return self.score_last(newest, now)
@@ -325,8 +375,7 @@ class Evaluator:
         measures.await_scores({x for x in unheard if self._tries[newest.trained, x] >= MOST_TRIES})
         can_ask = history.batches and (unheard - measures.owing_scores) & self._present()
         if can_ask or history.gathered_for(newest.trained):  # in a round that gave way
-            self._begin(newest, t.StartEvaluation(True, history.befores), now)
-            return True
+            return self._begin_next(newest, now)
         if checkers := history.owing_checks(newest.candidate):
             return self._awaits(checkers & measures.roster)
         lacks_scores = unheard or history.lacks_scores(newest.candidate)
@@ -348,9 +397,13 @@ class Evaluator:
         if 2 * len(scored) > self._voters() and is_safe:
             return False
         if owing & self._present():
-            self._begin(newest, t.StartEvaluation(True, history.befores), now)
-            return True
+            return self._begin_next(newest, now)
         return self._awaits(owing)
+
+    def _begin_next(self, newest: Record, now: float) -> bool:
+        self._late.clear()
+        self._begin(newest, t.StartEvaluation(True, self.history.befores), now)
+        return True
 
     def _awaits(self, owing: set[str]) -> bool:
         """Tells whether any of them is away, and may yet come within its grace."""
@@ -365,11 +418,14 @@ class Evaluator:
         return self.measures.attendance.sent_home - self.directory.answered
 
     def score_start(self, start: Record, now: float) -> None:
-        """Scores the starting checkpoint.
+        """Finishes an earlier generation's scoring, or else scores the starting checkpoint.
 
         It does so again if too few judged it, or many of those here are new or have reread.
         """
-        history, present = self.history, self._present()
+        history, present, self.is_owed = self.history, self._present(), False
+        if unfinished := self._unfinished():
+            self._begin(unfinished, t.StartEvaluation(), now)
+            return
         known = present & history.best.keys()
         is_same_text = self._start.history.batches in (None, history.batches)
         can_compare = is_same_text and 2 * len(known) > len(present)
@@ -378,6 +434,16 @@ class Evaluator:
             self._begin(start, t.StartEvaluation(), now)
         else:
             self.score(start, now)
+
+    def _unfinished(self) -> Record | None:
+        """Stands for the checkpoint of such a scoring. `Subject` has what else differs."""
+        subject, newest = self.history.gathered.subject, self.measures.record
+        if self.scoring or not subject:
+            return None
+        if subject.candidate.number == newest.number:
+            return newest
+        older = replace(newest, number=subject.candidate.number, same_as=subject.candidate.same_as)
+        return older if self._is_current else None
 
     def score(self, newest: Record, now: float, last: bool = False) -> bool:
         """Returns whether that checkpoint's score is still to come."""
@@ -400,7 +466,8 @@ class Evaluator:
 
     def owing_nothing(self) -> set[str]:
         """Names those who have scored the newest checkpoint, and all that it is compared with."""
-        if not (scored := self._gathered(self.measures.record)).scores:
+        scored = self._gathered(self.measures.record)
+        if self.history.gathered.subject or not scored.scores:
             return set()
         return set(scored.scores).difference(*self.history.lacking(scored, self._voters()).values())
 
@@ -451,20 +518,38 @@ class Evaluator:
 
     def _begin(self, record: Record, order: t.StartEvaluation, now: float) -> None:
         self.scoring, self._order, self._began_at, self._kept_at = record, order, now, now
+        if order.last:
+            self.history = self.history.without_subject()
+        elif record.trained and record.number == self.measures.record.number:
+            passes = self.measures.passes(record)
+            passes = {x: passes[x] for x in self.history.checks if passes.get(x)}
+            subject = Subject(record.candidate, record.block, passes)
+            self.history = self.history.with_subject(subject)
         self._ask(record)
+
+    def _subject(self, record: Record) -> Subject | None:
+        gathered = self.history.gathered
+        return gathered.subject if gathered.checkpoint == record.trained else None
 
     def _ask(self, record: Record) -> None:
         """Begins a round for the offices that are there and have not scored."""
-        order = replace(self._order, done=self._done(record), is_untrained=not record.trained)
+        done = self._done(record) | self._late
+        order = replace(self._order, done=done, is_untrained=not record.trained)
         order = replace(order, spares_saves=not self.is_at_scored_start)
+        self._awaited, self._outdated = set(self.servers), set()
         if self._is_ahead:
             order = replace(order, is_ahead=True)
         elif record.trained != self.measures.record.trained:
-            order = replace(order, latecomers=tuple(sorted(self._present() | self._testers())))
-        self._awaited, self._outdated, self._asked = set(self.servers), set(), self._present()
+            subject = self._subject(record)
+            able = self.listed if subject else self._present() | self._testers()
+            order = replace(order, latecomers=tuple(sorted(able - done)), kept=record.trained)
+            order = replace(order, overtaken=subject.block if subject else None)
+            if not order.latecomers:
+                self._awaited.clear()
+        self._asked = self._present() - self._late
         self._tries.update((record.trained, client) for client in self._asked)
         self._kept = None
-        for server in self.servers:
+        for server in filter(self._awaited.__contains__, self.servers):
             self.core.emit(ToShard(server, order))
 
     def _done(self, record: Record) -> frozenset[str]:
@@ -488,12 +573,15 @@ class Evaluator:
         A passing fault must not cost a score that cannot be had later.
         """
         if (record := self.scoring) is None:
-            self._check_those_on_the_move(now)
+            if not (self.is_owed or self.is_stopping):
+                self._check_those_on_the_move(now)
             return
         if self._awaited:
             return
         if self._is_void:
             self.scoring, self._set_aside, self._is_void = None, [], False
+            self.history = self.history.without_subject()
+            self._late.clear()
             return
         if self._is_ahead:
             return
@@ -506,7 +594,9 @@ class Evaluator:
         is_needed = not record.trained or (is_newest and (order.last or self.is_at_scored_start))
         if is_needed and self.history.batches:
             too_few = 2 * len(done) <= self._voters()
-            missing = self._present() - done - (set() if too_few else self._asked)
+            if too_few and not (self.is_stopping and done):
+                self._late.clear()
+            missing = self._present() - self._late - done - (set() if too_few else self._asked)
             if any(self._tries[record.trained, client] < MOST_TRIES for client in missing):
                 if order.last and not self._catching_up:
                     self.scoring = None  # `score_last` asks next, for the base first
@@ -524,18 +614,27 @@ class Evaluator:
 
     def _may_return(self, clients: set[str], now: float) -> bool:
         """Tells whether any has only just left."""
-        is_final = self._order.last and not self.is_stopping
-        since = now - (LAST_RETURN_SECONDS if is_final else RETURN_SECONDS)
         exited = self._sent_home().intersection(self.history.exiting)
         away = (clients & self.measures.remaining(())) - self._present() - exited
-        unseen = self._led_since if is_final else since  # it may have left in a restart
-        left = (max(self._left_at.get(x, unseen), self.kept_out_at) for x in away)
-        if (left_at := max(left, default=since)) <= since:
+        if not (expected := [x for x in away if self._is_expected(x, now)]):
             return False
-        if is_final and abs(now - left_at - self.history.waited_seconds) > ARRIVAL_SECONDS:
+        left_at = max(map(self._away_since, expected))
+        if self._is_final and abs(now - left_at - self.history.waited_seconds) > ARRIVAL_SECONDS:
             self.history = replace(self.history, waited_seconds=now - left_at)
             self.core.emit(KeepScores())
         return True
+
+    @property
+    def _is_final(self) -> bool:
+        return self._order.last and not self.is_stopping
+
+    def _is_expected(self, client: str, now: float) -> bool:
+        patience = LAST_RETURN_SECONDS if self._is_final else RETURN_SECONDS
+        return now - self._away_since(client) < patience
+
+    def _away_since(self, client: str) -> float:
+        unseen = self._led_since if self._is_final else -inf  # it may have left in a restart
+        return max(self._left_at.get(client, unseen), self.kept_out_at)
 
     def _scores_kept(self, record: Record, now: float) -> bool:
         """Tells whether the verdict waits for scores of a kept checkpoint. It asks for them."""
@@ -575,7 +674,8 @@ class Evaluator:
         is_open = not self._order.last or 2 * len(scorers) <= voters
         expected = self.measures.remaining(()) & record.accounts.keys()
         left = {client: count_unsent(record.accounts[client], epochs) for client in expected}
-        scored = replace(record.candidate, scores=scores, left=left)
+        subject = self._subject(record)
+        scored = replace((subject or record).candidate, scores=scores, left=left)
         history = self.history.with_scores(scored, voters, is_open)
         before = self.history.row(self.history.latest_checkpoint)
         history = history.with_own_rises(before, undisturbed(record.turns, before, scored))
@@ -597,6 +697,7 @@ class Evaluator:
         self._near_misses = self._near_misses + 1 if self._was_near_miss(scored, now) else 0
         is_due_again = 0 < self._near_misses <= MOST_TRIES
         self.due_at = now if is_due_again else max(now, self._began_at + gap)
+        self.note_time(now)
         if scores and not self._order.last:  # the generation may fail before any barrier
             self.core.emit(KeepScores())
 
@@ -612,7 +713,8 @@ class Evaluator:
             return
         if any(each.answers or each.census for each in part.marks.values()):
             if self._passes[0] is not record:
-                self._passes = record, self.measures.passes(record)
+                subject = self._subject(record)
+                self._passes = record, subject.passes if subject else self.measures.passes(record)
             passes = self._passes[1]
             self.history = self.history.with_checks(record.weights_from, passes, part.marks)
         if self._order.is_check:
@@ -628,8 +730,7 @@ class Evaluator:
             self.history = self.history.with_first(part.scores)
         else:
             self.history = self.history.with_gathered(record.trained, part.scores)
-        can_go_on = record.trained in (0, self.measures.record.trained)  # in another generation
-        if can_go_on and now - self._kept_at >= KEEP_SWEEPS * self.measures.sweep_seconds:
+        if now - self._kept_at >= KEEP_SWEEPS * self.measures.sweep_seconds:
             self._kept_at = now
             self.core.emit(KeepScores())
 

@@ -123,7 +123,7 @@ class Rounds:
             self._called |= self._staying()
             return Next.ROUND
         owing = self.wanting() | self._unchecked() if is_ending else set()
-        away = owing - self._directory.owners.keys()
+        away = owing - self._evaluator.listed
         measures.await_rounds(set(filter(measures.attendance.can_wait_for_idle, away)))
         return Next.WAIT if measures.owing_rounds else Next.NOTHING
 

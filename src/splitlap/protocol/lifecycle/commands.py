@@ -89,7 +89,6 @@ class Open(Struct, frozen=True):
     members: tuple[str, ...]  # the leader first
     model: str
     shape: tuple[int, int]
-    has_same_settings: bool  # as the checkpoint that it starts from
     mark: int  # random
     at: float
     salvage: Offer | None = None  # the last generation's unsaved work, from which this one goes on
@@ -141,7 +140,6 @@ class Close(Struct, frozen=True):
     history: History
     start: int
     preferred: int
-    score_in_seconds: float = 0
     lost: tuple[Reference, ...] = ()
     end: End | None = None
     absent_seconds: dict[str, float] | None = None
@@ -240,8 +238,6 @@ def _step(state: State, step: Step) -> Commit:
         case Open():
             _require_in_roster(state, step.members)
             salvage, has_failed = step.salvage, commit.running
-            wait = salvage.score_in_seconds if salvage else commit.score_in_seconds
-            is_unbroken = step.has_same_settings and bool(salvage or not has_failed)
             return replace(
                 commit,
                 generation=commit.generation + 1,
@@ -253,7 +249,6 @@ def _step(state: State, step: Step) -> Commit:
                 defects=commit.defects + step.follows_defect,
                 running=True,
                 began_at=commit.began_at if commit.has_begun else step.at,
-                score_in_seconds=wait if is_unbroken else 0,
             )
         case Save():
             # `revoke` moves only what was committed before it.
@@ -266,16 +261,14 @@ def _step(state: State, step: Step) -> Commit:
             return replace(commit, verdict=verdict, gathered_seconds=step.gathered_seconds)
         case Arrive(reference):
             return commit.awaiting({*commit.awaited} - {reference})
-        case Close(history, start, preferred, score_in_seconds, lost, end):
+        case Close(history, start, preferred, lost, end):
             commit = commit.without(lost).with_found(step.found).finding(history.recital_counts)
             model = Handover(preferred, step.is_doubted, is_unscored=step.is_unscored)
             model = model._replace(is_unlearnt=bool(history.mendable(preferred)))
             verdict = _verdict(commit, history, start, model)
             if not end:  # a job that is resumed goes by its checkpoint's
                 verdict = replace(verdict, absent_seconds=step.absent_seconds)
-            commit = replace(
-                commit, verdict=verdict, running=False, score_in_seconds=score_in_seconds
-            )
+            commit = replace(commit, verdict=verdict, running=False)
             return _step(replace(state, commit=commit), end) if end else commit
         case End(final):
             if _is_overruled(state, step):

@@ -236,6 +236,9 @@ class Shard(Core):
                 self._announce_saved(message)
             case t.StartEvaluation():
                 self.start_scoring(message)
+            case t.EndEvaluation():
+                for session in self.scoring.call_off():
+                    self.desk.review(session)
 
     def start_scoring(self, order: t.StartEvaluation, untrained: bytes = b"") -> None:
         if order.is_ahead and any(is_barrier for _, is_barrier in self._merging):

@@ -42,6 +42,7 @@ class Scoring:
         self._most_under_way, self._largest = 1, costs.evaluation_bytes
         self._order: t.StartEvaluation | None = None
         self._queue: list[tuple[Session, bytes]] = []
+        self._passes: dict[Session, HeldOutPass] = {}  # whose output each one awaits
 
     @property
     def needs_room(self) -> bool:
@@ -53,7 +54,7 @@ class Scoring:
 
         Those of a kept checkpoint only help to choose one.
         """
-        return self._order is not None and not self._order.kept
+        return self._order is not None and (not self._order.kept or bool(self._order.overtaken))
 
     @property
     def _may_hold_up_save(self) -> bool:
@@ -73,7 +74,7 @@ class Scoring:
         for session in self.due:
             session.is_scoring = True
         self.core.log("reached", point="scoring", offices=len(self.due))
-        block = EARLIER if order.kept else UNTRAINED
+        block = order.overtaken or (EARLIER if order.kept else UNTRAINED)
         newest = self.feed.at_barrier if order.is_ahead else self.feed.saved
         self._block = m.Block(block, earlier, True, False) if earlier else newest
 
@@ -109,6 +110,13 @@ class Scoring:
             session.silent_rounds += session in silent
             self.leave_out(session)
         return dropped
+
+    def call_off(self) -> list[Session]:
+        """Ends the round, and returns those who had yet to score."""
+        sessions = [*self.due, *self._under_way]
+        for session in sessions:
+            self.leave_out(session)
+        return sessions
 
     def leave_out(self, session: Session) -> None:
         session.evaluations_missed += session in self._under_way
@@ -150,16 +158,20 @@ class Scoring:
         of_base, alike = next(groupby(self._queue[:size], lambda each: _is_of_base(each[0])))
         requests = list(alike)
         self._queue = self._queue[len(requests) :]
-        return HeldOutPass(requests, of_base)
+        task = HeldOutPass(requests, of_base)
+        self._passes |= {session: task for session, _ in requests}
+        return task
 
     def pass_finished(self, task: HeldOutPass, outcomes: list[Outcome], now: float) -> None:
         for (session, _), outcome in zip(task.requests, outcomes, strict=True):
-            session.reference = b""
-            if session in self._under_way:
+            if self._passes.get(session) is task:
+                del self._passes[session]
+                session.reference = b""
                 self._ask(session, m.HeldOutOutput(outcome.payload, outcome.reference), now)
 
     def stop(self, session: Session) -> None:
         self.due.pop(session, None)
+        self._passes.pop(session, None)
         session.owes_held_out = session.is_scoring = False
         session.reference = b""
         if session in self._under_way:
