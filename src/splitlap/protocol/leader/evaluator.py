@@ -281,8 +281,7 @@ class Evaluator:
             self.history = replace(self.history, checks=checks | {client: own})
         if all(each.checkpoint < self.history.latest_checkpoint for each in checks.get(client, ())):
             self._checking.arrived.add(client)
-        came_at, _ = self.directory.stays[client]
-        if self.scoring and came_at > self._listed_at and not self._is_expected(client, came_at):
+        if self.scoring and self._is_late(client):
             self._late.add(client)
         if texts and texts.split not in ("", splits.get(client)):
             self.history = replace(self.history, splits=splits | {client: texts.split})
@@ -627,6 +626,10 @@ class Evaluator:
     @property
     def _is_final(self) -> bool:
         return self._order.last and not self.is_stopping
+
+    def _is_late(self, client: str) -> bool:
+        came_at, _ = self.directory.stays[client]
+        return came_at > self._listed_at and not self._is_expected(client, came_at)
 
     def _is_expected(self, client: str, now: float) -> bool:
         patience = LAST_RETURN_SECONDS if self._is_final else RETURN_SECONDS
