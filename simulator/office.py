@@ -33,6 +33,7 @@ class Learner:
         self.shared = self._scoring = Shared()
         self._kept: dict[BlockId, Shared] = {}
         self._version = self._scored = self._evaluation = 0  # the first counts every change
+        self._order: m.Evaluate | None = None  # until its score is whole
         self._has_undone = False  # steps that a merge covers go in the same change as it comes
         self._tapes: dict[int, Term] = {}
         self._gradient: list[Term] = []
@@ -68,17 +69,25 @@ class Learner:
                 self._adopt(block, kept)
             case c.GoBack(block):
                 self.shared = self._kept[block]
-            case m.Evaluate() | m.HeldOutOutput():
-                self._scored += 1
-                if isinstance(work, m.Evaluate):
-                    self._scored, self._evaluation = 0, work.number
+            case m.Evaluate():
+                if not (self._order and work.goes_on_from(self._order)):
+                    self._scored = 0
                     self._scoring = (
                         read(work.payload).shared if work.payload else self._kept[work.block]
                     )
-                if self._scored < self.spec.held_out:
-                    return m.HeldOutActivation(Symbol.of(shared=self._scoring), self._evaluation)
-                return self._score()
+                self._order, self._evaluation = work, work.number
+                return self._score_next()
+            case m.HeldOutOutput():
+                self._scored += 1
+                return self._score_next()
         return None
+
+    def _score_next(self) -> m.Message:
+        if self._scored < self.spec.held_out:
+            payload = Symbol.of(shared=self._scoring)
+            return m.HeldOutActivation(payload, self._evaluation, index=self._scored)
+        self._order = None
+        return self._score()
 
     def _score(self) -> m.Score:
         spec, weights = self.spec, self._scoring

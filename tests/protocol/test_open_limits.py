@@ -7,10 +7,9 @@ from msgspec.structs import replace
 from test_failover import members, run, times, world_of
 from test_held_checkpoints import stopped_often
 from test_holding_up import job, offices
-from test_sick_servers import under_dying_leaders
 
 from simulator import tier
-from simulator.scenario import Fault, OfficeSpec, Scenario
+from simulator.scenario import Scenario
 from simulator.world import World
 from splitlap.protocol.lifecycle.retention import left_on_server
 from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Reference, Restore
@@ -34,26 +33,6 @@ def test_the_others_finish_though_an_office_overstates_its_text():
     world = World(Scenario(job(batch=4, window=2), offices(2**30, 10, 10)))
     assert len(times(run(world, 60), "apply")) > 100
     expect(len(times(world, "apply", client="client-1")) == 10)
-
-
-@fails("an office's score is kept only once it is whole")
-def test_a_job_ends_though_no_leader_outlives_one_offices_score():
-    assert under_dying_leaders(200, compute=2) == "complete"
-    expect(under_dying_leaders(12, compute=2))
-
-
-@fails("the last scoring begins again for whoever has come since")
-def test_a_stop_ends_no_later_for_offices_that_keep_returning(monkeypatch):
-    def stopped_at(first_return):
-        specs = tuple(OfficeSpec(f"client-{n}", 10**4, 8, compute=0.3) for n in range(16))
-        away = [Fault("crash", 20, first_return + 3 * n, n + 4) for n in range(12)]
-        world = World(Scenario(job(batch=4, window=2), specs, 1, (*away, Fault("stop", 30))))
-        while not times(world, "finish", ending="stopped"):
-            run(world, world.clock.now + 1)
-        return world.clock.now
-
-    monkeypatch.setattr(tier, "LONGEST_DRAIN_SECONDS", 600)
-    expect(stopped_at(13) < stopped_at(10**4) + 15)
 
 
 @fails("a salvage needs three copies")

@@ -30,10 +30,10 @@ def test_the_next_checkpoint_is_scored_if_a_moving_office_left_too_few_to_judge(
     for number in range(2, 3 + MOST_TRIES):
         leader.evaluator.note_release("c", 0)
         evaluate(leader, number, b=6)
-        waits.append(leader.evaluator.seconds_to_spare(0) > 0)
+        waits.append(leader.evaluator.due_at > 0)
     assert waits == [False] * MOST_TRIES + [True]
 
 
 def test_too_few_offices_are_not_asked_more_often_while_the_rest_are_away():
     evaluate(leader := after_a_turn("bc"), 2, b=6)
-    assert leader.evaluator.seconds_to_spare(0)
+    assert leader.evaluator.due_at > 0

@@ -210,10 +210,8 @@ def test_survivors_keep_their_work_while_the_start_is_scored_and_the_start_gets_
     assert min(seconds) <= 60 and max(seconds) < 120
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the third office misses a scoring")
 def test_after_a_death_three_slow_offices_have_scored_the_start_within_a_minute():
-    if until_three_have_scored_the_start(seed=0) > 60:
-        raise TimeoutError
+    assert until_three_have_scored_the_start(seed=0) <= 60
 
 
 def until_three_have_scored_the_start(seed):
@@ -232,7 +230,8 @@ def until_three_have_scored_the_start(seed):
     return world.clock.now
 
 
-def test_survivors_keep_their_work_while_a_scored_start_awaits_its_offices():
+def test_survivors_keep_their_work_while_a_scored_start_awaits_its_offices(monkeypatch):
+    monkeypatch.setattr(Evaluator, "note_time", lambda *_: None)  # so a scoring is always due
     scorers = tuple(OfficeSpec(f"client-{n}", 10**4, 1, rtt=0.1) for n in range(4))
     away = Fault("crash", 1, 200, target=0)
     world = World(Scenario(make_job(JOB.train, every_seconds=50), scorers, 5, (away,)))
@@ -243,7 +242,7 @@ def test_survivors_keep_their_work_while_a_scored_start_awaits_its_offices():
     while not times(world, "share", generation=world.referee.newest.record.generation + 1):
         world.clock.step()
     leader, rollbacks = run(world, world.clock.now + 3).tier.generation.leader, world.tier.rollbacks
-    assert leader.evaluator.is_at_scored_start and leader._start_unscored
+    assert leader.evaluator.is_at_scored_start and leader.evaluator.is_owed
     best = leader.history.best_checkpoint
     world.tier.crash(members(world)[1], 100)
     history = run(world, world.clock.now + 20).tier.generation.leader.history
@@ -274,7 +273,7 @@ def test_offices_need_only_the_news_of_a_salvage():
 
 
 def test_offices_score_a_salvage_on_the_block_that_they_have(monkeypatch):
-    monkeypatch.setattr(Evaluator, "seconds_to_spare", lambda *_: 0)
+    monkeypatch.setattr(Evaluator, "note_time", lambda *_: None)  # so a scoring is always due
     sent, ask = [], Scoring._ask
     offices = tuple(OfficeSpec(f"client-{n}", 10**4, 1, rtt=0.5) for n in range(4))
     world = with_unsaved_work(World(Scenario(JOB, offices, 6)))

@@ -28,8 +28,16 @@ def slow_to_score(servers=4, rtt=0.1):
     return world
 
 
+def amid_a_scoring(**given):
+    world = slow_to_score(**given)
+    evaluator = world.tier.generation.leader.evaluator
+    evaluator.due_at = world.clock.now
+    until(world, lambda: evaluator.scoring)
+    return world
+
+
 def test_a_restarted_server_does_not_wait_for_the_scoring_and_the_scores_still_come():
-    world = slow_to_score()
+    world = amid_a_scoring()
     tier, scored = world.tier, len(times(world, "evaluate"))
     tier.crash(members(world)[1], 20)
     run(world, world.clock.now + 20)
@@ -40,7 +48,7 @@ def test_a_restarted_server_does_not_wait_for_the_scoring_and_the_scores_still_c
 
 
 def test_servers_that_keep_joining_cannot_cut_every_scoring_short():
-    world = slow_to_score(servers=16, rtt=6)
+    world = amid_a_scoring(servers=16, rtt=6)
     tier, scored = world.tier, len(times(world, "evaluate"))
     for turn, server in enumerate(members(world)[3:]):
         tier.crash(server, 40 + 40 * turn)

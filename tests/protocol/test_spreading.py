@@ -5,7 +5,6 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from simulator.referee import Violation
 from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from simulator.world import World
 from splitlap.job import Model, Train
@@ -60,7 +59,6 @@ def test_so_it_does_if_the_stop_meets_a_scoring():
     assert len(scorers) == 1 + SMALL
 
 
-@pytest.mark.xfail(strict=True, raises=(AssertionError, Violation), reason="it waits that out")
 def test_a_stop_takes_no_longer_if_it_meets_a_scoring():
     assert stop(model=None, at=140)[0] < 1.25 * stop(model=None, at=170)[0]
 

@@ -175,29 +175,8 @@ class Learner:
                     self.start = self.codec.decode_whole(start, self.block.layout)
                 if work.round:
                     self._begin_round(work.round, work.account.server_set)
-            case m.Evaluate(scored, payload):
-                whole = self.codec.decode_whole(payload, self.block.layout) if payload else None
-                whole = self._kept[scored] if whole is None else whole
-                whole = torch.zeros_like(whole) if work.of_base else whole
-                head, train = self.block.head, self.job.train
-                self._scoring = Scoring(
-                    work,
-                    whole,
-                    head,
-                    train,
-                    self.snapshot,
-                    self.test,
-                    self.texts,
-                    self.figures,
-                    self.lessons,
-                    self.public,
-                )
-                self._scoring.rates = self.takes_feedback and work.with_answers
-                self._scoring.is_thorough = not self._untaught.edges
-                if work.passes and self.texts.checks_recital:
-                    check = RecitalCheck(head, self.snapshot, self.spell, work.passes, self.lessons)
-                    self._scoring.recital = check
-                return self._score_next()
+            case m.Evaluate():
+                return self._evaluate(work)
             case m.HeldOutOutput():
                 self._mark(work)
                 return self._score_next()
@@ -341,6 +320,23 @@ class Learner:
         self._kept[block.id], self._weights = self.shared, None
         self._kept = {each: self._kept[each] for each in (*kept, block.id)}
 
+    def _evaluate(self, order: m.Evaluate) -> m.HeldOutActivation | m.Score:
+        scoring, rates = self._scoring, self.takes_feedback and order.with_answers
+        if scoring and scoring.sent and scoring.goes_on(order, self.snapshot, self.test, rates):
+            scoring.order = order
+            return replace(scoring.sent, number=order.number)
+        payload, head = order.payload, self.block.head
+        whole = self.codec.decode_whole(payload, self.block.layout) if payload else None
+        whole = self._kept[order.block] if whole is None else whole
+        whole = torch.zeros_like(whole) if order.of_base else whole
+        text = self.snapshot, self.test, self.texts, self.figures, self.lessons, self.public
+        scoring = self._scoring = Scoring(order, whole, head, self.job.train, *text)
+        scoring.rates, scoring.is_thorough = rates, not self._untaught.edges
+        if order.passes and self.texts.checks_recital:
+            check = RecitalCheck(head, self.snapshot, self.spell, order.passes, self.lessons)
+            scoring.recital = check
+        return self._score_next()
+
     def _mark(self, answer: m.HeldOutOutput) -> None:
         assert self._scoring is not None
         marker, labels, opens, owners, rated = self._awaited
@@ -368,7 +364,9 @@ class Learner:
             labels = labels.where(rated.signs == 0, NO_LOSS) if rated else labels
             self._awaited = marker, labels, opens, owners, rated
             reference = self._reference(input_ids, opens) if rated else b""
-            return m.HeldOutActivation(payload, scoring.order.number, reference, marker.of_base)
+            number, index = scoring.order.number, scoring.sent.index + 1 if scoring.sent else 0
+            scoring.sent = m.HeldOutActivation(payload, number, reference, marker.of_base, index)
+            return scoring.sent
         # The shared block is ruined. A server would expel us for this tensor, and hear nothing.
         self._scoring = None
         return scoring.overflowed(marker)

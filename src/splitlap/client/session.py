@@ -120,7 +120,7 @@ class Office:
         self._exclusions, self._changes = Lookout(data, self._is_settling), Lookout(data)
         self._test_exclusions = Lookout(test_data) if test_data else None
         self._documents: dict[int, set[int]] = {}  # of each trip in flight
-        self._scored: set[int] = set()  # and of the last scoring
+        self._scored: set[int] = set()  # and of those since the last score
         self._is_recorded = True  # the terms and the snapshot that were last accepted
         self._failure: BaseException | None = None
         self._results = self._output_bytes = 0
@@ -440,8 +440,9 @@ class Office:
                     if isinstance(each, c.Backward | c.Forget):
                         self._documents.pop(each.seq, None)
                     if isinstance(each, m.Evaluate):
-                        self._evaluation, self._scored = each, set()
+                        self._evaluation = each
                     if isinstance(message, m.Score):
+                        self._scored = set()
                         tell_score(self._evaluation, message)
                     on_flushed = self._trace(each, (began, time.time()))
                     if message is not None:

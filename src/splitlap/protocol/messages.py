@@ -9,11 +9,12 @@ sends Collect, the client answers with a Contribution, and the server with Taken
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from splitlap.job import FIRST_JOB, Job, JobId, Train
 from splitlap.planning.profiles import OfficeProfile
 from splitlap.protocol.answers import CHECKED_BATCHES, Standing
-from splitlap.protocol.ledger import Account, BlockId, Rereads
+from splitlap.protocol.ledger import EARLIER, Account, BlockId, Rereads
 from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.recital import RECITED_BATCHES
@@ -159,6 +160,7 @@ class HeldOutActivation(Message, frozen=True):
     number: Number = 0  # of its Evaluate
     reference: bytes = b""  # as in an Activation
     of_base: bool = False  # this one is for the base model
+    index: Number = 0  # of those before it in this score, some perhaps in earlier sessions
 
 
 class Recalled(Message, frozen=True):
@@ -343,6 +345,12 @@ class Evaluate(Message, frozen=True):
     with_answers: bool = False  # and its sample of taught chats
     passes: int = 0  # that the model has had over its prose, if it is to measure recital
     is_check: bool = False  # only answers are counted, so micro-batches with no chat are left out
+    may_go_on: bool = False  # from where a like order was cut short
+
+    def goes_on_from(self, cut_short: "Evaluate") -> bool:
+        """Tells whether it asks the same of the same weights. `EARLIER` stands for any."""
+        same = replace(cut_short, payload=self.payload, number=self.number, before=self.before)
+        return self.may_go_on and self.block != EARLIER and self == same
 
 
 class HeldOutOutput(Message, frozen=True):

@@ -295,6 +295,7 @@ class StartEvaluation(Message, frozen=True):
     is_check: bool = False  # of right answers, which a job with scoring off makes too
     is_ahead: bool = False  # of the open checkpoint's commit, and on its weights
     overtaken: BlockId | None = None  # the block of `kept`, if an earlier generation began on it
+    asks_all: bool = False  # even offices that have stalled, as the last does
 
 
 class EndEvaluation(Message, frozen=True):

@@ -76,6 +76,7 @@ class Evaluator:
         self._awaited: set[str] = set()  # servers
         self._order = t.StartEvaluation()
         self._set_aside: list[t.Scored] = []
+        self._has_unkept = False  # scores that the commit record lacks
         self._is_void = False  # it is called off, or its checkpoint will never be committed
         self._late: set[str] = set()  # by rule 1
         self._listed_at = measures.now
@@ -279,7 +280,10 @@ class Evaluator:
         else:  # a reread may change what it vouches for, and no weight
             own = tuple(x for x in checks.get(client, ()) if x.digest == texts.chats_digest)
             self.history = replace(self.history, checks=checks | {client: own})
-        if all(each.checkpoint < self.history.latest_checkpoint for each in checks.get(client, ())):
+        was_away = self.measures.now - self._left_at.get(client, self._led_since) > RETURN_SECONDS
+        latest = self.history.row(self.history.latest_checkpoint)
+        weights = latest.same_as or latest.number
+        if was_away and all(each.checkpoint < weights for each in checks.get(client, ())):
             self._checking.arrived.add(client)
         if self.scoring and self._is_late(client):
             self._late.add(client)
@@ -423,7 +427,7 @@ class Evaluator:
         """
         history, present, self.is_owed = self.history, self._present(), False
         if unfinished := self._unfinished():
-            self._begin(unfinished, t.StartEvaluation(), now)
+            self._begin(unfinished, t.StartEvaluation(asks_all=True), now)
             return
         known = present & history.best.keys()
         is_same_text = self._start.history.batches in (None, history.batches)
@@ -534,6 +538,7 @@ class Evaluator:
         """Begins a round for the offices that are there and have not scored."""
         done = self._done(record) | self._late
         order = replace(self._order, done=done, is_untrained=not record.trained)
+        order = replace(order, asks_all=order.asks_all or order.is_untrained)
         order = replace(order, spares_saves=not self.is_at_scored_start)
         self._awaited, self._outdated = set(self.servers), set()
         if self._is_ahead:
@@ -572,9 +577,11 @@ class Evaluator:
         A passing fault must not cost a score that cannot be had later.
         """
         if (record := self.scoring) is None:
-            if not (self.is_owed or self.is_stopping):
+            is_next = self.is_owed and self.measures.started_at is not None
+            if not (is_next or self.is_stopping):
                 self._check_those_on_the_move(now)
             return
+        self._keep_scores(now)
         if self._awaited:
             return
         if self._is_void:
@@ -590,7 +597,8 @@ class Evaluator:
             return
         order, done = self._order, self._done(record)
         is_newest = record.number == self.measures.record.number
-        is_needed = not record.trained or (is_newest and (order.last or self.is_at_scored_start))
+        is_needed = is_newest and (order.last or self.is_at_scored_start)
+        is_needed = is_needed or order.asks_all or not record.trained
         if is_needed and self.history.batches:
             too_few = 2 * len(done) <= self._voters()
             if too_few and not (self.is_stopping and done):
@@ -733,8 +741,12 @@ class Evaluator:
             self.history = self.history.with_first(part.scores)
         else:
             self.history = self.history.with_gathered(record.trained, part.scores)
-        if now - self._kept_at >= KEEP_SWEEPS * self.measures.sweep_seconds:
-            self._kept_at = now
+        self._has_unkept = True
+
+    def _keep_scores(self, now: float) -> None:
+        is_time = now - self._kept_at >= KEEP_SWEEPS * self.measures.sweep_seconds
+        if self._has_unkept and (is_time or not self._awaited):
+            self._kept_at, self._has_unkept = now, False
             self.core.emit(KeepScores())
 
     def expect(self, job_seconds: float) -> None:

@@ -143,7 +143,7 @@ class Shard(Core):
             case m.HeldOutActivation(payload, number) if self.scoring.awaits(session, number):
                 if session.evaluated < session.held_out:
                     session.reference, session.asks_base = message.reference, message.of_base
-                    self.scoring.take_activation(session, payload, now)
+                    self.scoring.take_activation(session, payload, message.index, now)
                 else:
                     self.expel(link, "it sent more held-out micro-batches than the job asks for")
             case m.Score(number=number) if self.scoring.awaits(session, number):
@@ -244,7 +244,7 @@ class Shard(Core):
         if order.is_ahead and any(is_barrier for _, is_barrier in self._merging):
             self._order_ahead = order
             return
-        able = self.sessions.values() if order.last else self._keeping_up()
+        able = self.sessions.values() if order.last or order.asks_all else self._keeping_up()
         self.scoring.start(able, order, untrained)
 
     def _keeping_up(self) -> list[Session]:

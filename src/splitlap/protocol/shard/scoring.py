@@ -125,10 +125,10 @@ class Scoring:
     def awaits(self, session: Session, number: int) -> bool:
         return session.owes_held_out and number == session.evaluations_missed
 
-    def take_activation(self, session: Session, payload: bytes, now: float) -> None:
+    def take_activation(self, session: Session, payload: bytes, index: int, now: float) -> None:
         """An office sends one at a time, so the round ends soonest if the longest go first."""
         session.owes_held_out, session.heard_at = False, now
-        session.evaluated += 1
+        session.evaluated = min(max(session.evaluated, index) + 1, session.held_out)
         insort(self._queue, (session, payload), key=lambda x: x[0].evaluated - x[0].held_out)
 
     def take_score(self, session: Session, score: m.Score, now: float) -> None:
@@ -189,7 +189,7 @@ class Scoring:
         with_answers = with_test and not self._order.is_untrained
         passes = self._passes_to_check(session) if with_answers else 0
         wanted = session.scores_base, with_test, with_answers, passes, self._order.is_check
-        order = m.Evaluate(self._block.id, lacking, number, before, *wanted)
+        order = m.Evaluate(self._block.id, lacking, number, before, *wanted, may_go_on=True)
         self._ask(session, order, now)
 
     def _passes_to_check(self, session: Session) -> int:

@@ -1,0 +1,88 @@
+"""A phase fixes its list and its deadline as it begins. Time is virtual."""
+
+import pytest
+from msgspec.structs import replace
+from test_failover import members, run, times
+from test_holding_up import job
+from test_scoring_waits import amid_a_scoring, slow_to_score, until
+from test_sick_servers import under_dying_leaders
+
+from simulator import tier
+from simulator.office import Learner
+from simulator.scenario import Fault, OfficeSpec, Scenario
+from simulator.world import World
+from splitlap.protocol import messages as m
+
+
+def test_a_job_ends_though_no_leader_outlives_one_offices_score():
+    assert under_dying_leaders(200, compute=2) == "complete"
+    assert under_dying_leaders(12, compute=2) == "complete"
+
+
+def test_a_stop_ends_no_later_for_offices_that_keep_returning(monkeypatch):
+    def stopped_at(first_return):
+        specs = tuple(OfficeSpec(f"client-{n}", 10**4, 8, compute=0.3) for n in range(16))
+        away = [Fault("crash", 20, first_return + 3 * n, n + 4) for n in range(12)]
+        world = World(Scenario(job(batch=4, window=2), specs, 1, (*away, Fault("stop", 30))))
+        while not times(world, "finish", ending="stopped"):
+            run(world, world.clock.now + 1)
+        return world.clock.now
+
+    monkeypatch.setattr(tier, "LONGEST_DRAIN_SECONDS", 600)
+    assert stopped_at(13) < stopped_at(10**4) + 15
+
+
+def orders_given(monkeypatch):
+    """Returns a list to which each office's name is added when it is asked for a score."""
+    asked, carry_out = [], Learner.carry_out
+
+    def noting(learner, work):
+        if isinstance(work, m.Evaluate):
+            asked.append(learner.spec.name)
+        return carry_out(learner, work)
+
+    monkeypatch.setattr(Learner, "carry_out", noting)
+    return asked
+
+
+@pytest.mark.parametrize("victims", [1, 4])
+def test_no_death_or_return_begins_a_scoring(victims, monkeypatch):
+    world = slow_to_score()
+    asked, began = orders_given(monkeypatch), world.clock.now
+    world.tier.generation.leader.evaluator.due_at = began + 1000
+    until(world, lambda: times(world, "commit")[-1] > began + 5)
+    for server in members(world)[:victims]:
+        world.tier.crash(server, 20)
+    run(world, world.clock.now + 60)
+    assert len(members(world)) == 4 and world.tier.failures == 1 and not asked
+
+
+@pytest.mark.parametrize("fault", ["crash", "restart"])
+def test_the_next_generation_asks_only_those_whose_scores_are_missing(fault, monkeypatch):
+    world = amid_a_scoring()
+    leader = world.tier.generation.leader
+    number = leader.evaluator.scoring.number
+    until(world, lambda: (kept := world.tier.registry.commit.history) and kept.gathered.scores)
+    heard = set(world.tier.registry.commit.history.gathered.scores)
+    asked = orders_given(monkeypatch)
+    getattr(world.tier, fault)(members(world)[0], 1000)
+    until(world, lambda: times(world, "evaluate", checkpoint=number))
+    history = world.tier.generation.leader.history
+    assert asked and heard.isdisjoint(asked) and len(history.row(number).scores) == 32
+    assert world.referee.newest.record.number > number
+    merges = world.referee.committed[number].merges
+    assert {each.loss for each in history.row(number).scores.values()} == {1 / (1 + merges)}
+
+
+def test_offices_that_keep_returning_hold_up_neither_scores_nor_a_server():
+    specs = tuple(OfficeSpec(f"client-{n}", 10**4, 8, compute=0.7, chats=4) for n in range(21))
+    away = [Fault("crash", 20 + 3 * n, 21, n) for n in range(200)]
+    settings = job(batch=4, window=1)
+    settings = replace(settings, checkpoint=replace(settings.checkpoint, every_seconds=10))
+    world = World(Scenario(settings, specs, 4, tuple(away)))
+    evaluator = run(world, 100).tier.generation.leader.evaluator
+    evaluator.due_at = 100
+    assert times(run(world, 150), "evaluate")[-1] > 100
+    world.tier.restart(members(world)[1], 30)
+    assert len(members(run(world, 175))) == 3
+    assert len(members(run(world, 230))) == 4 and not world.tier.failures
