@@ -68,7 +68,7 @@ def test_a_spare_goes_with_its_original_but_not_with_its_givers_restart():
     assert not kept.answer("giver", {}) and not kept.spares
 
 
-def test_spares_count_in_the_budget_and_give_way_to_a_servers_own():
+def test_spares_count_in_the_budget_and_give_way_to_as_many_of_a_servers_own():
     anchors = Anchors(Core(), Budget(61), Costs(1, 1, 1, 1, 1), JOB, Mock(), kept := Kept())
     kept.take_spare("giver", "a", sample(), 99)
     kept.inherit("b", sample(), 99)
@@ -76,6 +76,27 @@ def test_spares_count_in_the_budget_and_give_way_to_a_servers_own():
     assert (anchors.budget.held, len(kept)) == (15, 8)
     assert len(kept.spares["a"].sample.anchors) == 7
     assert not kept.answer("giver", {"a": sample().stamp})
+
+
+@pytest.mark.parametrize(("room", "own", "spare"), [(30, 3, 2), (12, 1, 1), (6, 1, 0)])
+def test_a_full_server_shares_its_room_between_its_own_offices_and_spares(room, own, spare):
+    anchors = Anchors(
+        Core(), Budget(4 * room + 1), Costs(1, 1, 1, 1, 1), JOB, Mock(), kept := Kept()
+    )
+    for office in "abcdef":
+        kept.inherit(office, sample(), 99)
+        kept.take_spare("giver", office.upper(), sample(), 99)
+        anchors.advance(0)
+    assert [len(each.anchors) for each in kept.copies()] == [own] * 6 + [spare] * 6
+    assert anchors.budget.held == room
+
+
+def test_a_third_copy_goes_unless_it_is_newer():
+    kept = Kept()
+    for office, steps in zip("abc", (5, 6, 5), strict=True):
+        kept.take_spare("restarted since", office, sample(steps), 99)
+    kept.release(dict.fromkeys("ab", sample(5).stamp))
+    assert kept.spares.keys() == {"b", "c"}
 
 
 @pytest.mark.parametrize("order", [1, -1])

@@ -394,3 +394,11 @@ def test_a_budget_with_under_one_anchor_an_office_is_refused_with_one_that_would
     require(enough)
     with pytest.raises(UserError):
         require(0.9 * enough)
+
+
+def test_so_is_one_with_no_room_for_spares():
+    job = with_settings(JOB, ["server.memory_mib=2048"])
+    shape = Shape(2048, Layout(("a",), ((10**6,),)), Layout(("b",), ((10**7,),)))
+    require_room_for_anchors(job, shape, offices=200, servers=1)
+    with pytest.raises(UserError, match="400 offices"):
+        require_room_for_anchors(job, shape, offices=400, servers=2)

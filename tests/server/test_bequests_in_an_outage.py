@@ -12,7 +12,7 @@ from splitlap.server.poller import first_of
 def test_a_peer_has_them_by_then_and_gets_nothing_more(monkeypatch):
     def send(message):
         if isinstance(message, bequests.Bequest):
-            given.append(message.office)
+            given.append((message.office, reach.call_args.args[1]))
             has_come.set()
 
     given, has_come, answer = [], asyncio.Event(), bequests.Inherited(True, ("pilot",))
@@ -24,7 +24,7 @@ def test_a_peer_has_them_by_then_and_gets_nothing_more(monkeypatch):
     watch.server.name, watch.roster.sites = "a", {"a": "here", "b": "here", "c": "there"}
     watch.roster.servers = dict.fromkeys("abc", "127.0.0.1:1")
     asyncio.run(first_of(bequests.keep_spares(kept, watch, lambda: True, set), has_come.wait()))
-    assert set(given) == {"pilot"} and reach.call_args.args[1] == "c"
+    assert set(given) == {("pilot", "c")}
     assert asyncio.run(bequests.bequeath(kept, watch)) == {"pilot"}
     watch.seen_at -= 1200
     assert not asyncio.run(bequests.bequeath(kept, watch))

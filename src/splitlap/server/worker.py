@@ -130,12 +130,13 @@ def require_room(job: Job, width: int, client_size: int) -> None:
 
 
 def require_room_for_anchors(job: Job, shape: Shape, offices: int, servers: int) -> None:
-    """Refuses a budget in which the servers could not keep one anchor of each office."""
+    """Refuses a budget in which the servers could not keep one anchor of each office, and a spare."""
     if offices < 2 or not job.train.has_anchors:
         return
     saved = shape.client.size + shape.server.size
     costs = Sizes(job, shape.width, "cpu").costs(shape.client.size, 1, saved)
-    needed, budget = math.ceil(offices / servers) * costs.anchor_bytes, job.server.memory_mib
+    copies, budget = min(2, servers), job.server.memory_mib
+    needed = copies * math.ceil(offices / servers) * costs.anchor_bytes
 
     def has_room(mib: float) -> bool:
         return most_room(Budget(int(mib * 2**20), costs), costs) >= needed
@@ -144,7 +145,7 @@ def require_room_for_anchors(job: Job, shape: Shape, offices: int, servers: int)
         enough = bisect_left(range(2**30), True, lo=int(budget), key=has_room)
         raise UserError(
             f"server.memory_mib is {budget:g}, too little for {counted(servers, 'server')} to keep "
-            f"an anchor for each of {offices:,} offices, so the model would forget those that are "
+            f"anchors for each of {offices:,} offices, so the model could forget those that are "
             f"away. Add servers, or raise it to at least {enough}."
         )
 

@@ -8,9 +8,9 @@ them, for the offices that `leader/crew.py` names.
 In a job whose first layer learns, an anchor is tensor 1, and lasts K merges. So only an idle office
 is asked, and it is asked again for those that are dropped.
 
-Anchors count in the budget: spares give way first, and then the office with most. They may never
-be written. So servers pass them on in memory (`server/bequests.py`), and an office sends lost ones
-again: that is a *recall*, which `leader/anchoring.py` orders. Nothing waits for it.
+Anchors count in the budget, and the office with most gives way, be they spares or not. They may
+never be written. So servers pass them on in memory (`server/bequests.py`), and an office sends lost
+ones again: that is a *recall*, which `leader/anchoring.py` orders. Nothing waits for it.
 """
 
 from collections.abc import Collection
@@ -201,9 +201,12 @@ class Anchors:
 
     def _has_room(self, count: int) -> bool:
         """Tells whether an office with so many may have one more, if need be in another's place."""
-        if self._used_bytes + self._coming_bytes + self._usual <= self._room():
-            return True
-        return any(len(each.anchors) > count + 1 for each in self.kept.samples.values())
+        own = self._used_bytes + self._coming_bytes + self._usual
+        if own > self._room():
+            return any(len(each.anchors) > count + 1 for each in self.kept.samples.values())
+        if own + self._spares_bytes > self._most_room:
+            return any(len(each.anchors) > count + 1 for each in self.kept.copies())
+        return True
 
     def _finish(self, session: Session, asking: Asking) -> None:
         del self._asking[session]
@@ -252,10 +255,13 @@ class Anchors:
             self._spares, self._spares_bytes = spares, sum(map(self._bytes, copies))
         self.budget.release(self.held_bytes)
         most = max(0, min(self._most_room, self.budget.free))
-        while self._used_bytes > min(self._room(), most):
+        while self._used_bytes > self._room():
             self._used_bytes -= self._bytes(self.kept.evict())
-        while self._used_bytes + self._spares_bytes > most and (spare := self.kept.evict_spare()):
-            self._spares_bytes -= self._bytes(spare)
+        while self._used_bytes + self._spares_bytes > most:
+            if spare := self.kept.evict_spare():
+                self._spares_bytes -= self._bytes(spare)
+            else:
+                self._used_bytes -= self._bytes(self.kept.evict())
         self.held_bytes = self._used_bytes + self._spares_bytes
         self.budget.reserve(self.held_bytes)
 

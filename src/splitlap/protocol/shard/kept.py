@@ -2,6 +2,7 @@
 
 An office that has finished and gone cannot send its anchors again. So another server keeps a copy
 of each idle office's: a *spare*. It stands in once a generation begins without the original.
+Spares and originals have equal shares of the room, or a full server would keep no spare.
 """
 
 from collections.abc import Collection, Container, Mapping
@@ -109,7 +110,7 @@ class Kept:
         self.wire = wire
 
     def evict(self) -> Anchor:
-        """Takes an anchor of the office that has most."""
+        """Takes one of this server's own anchors, of the office that has most."""
         samples = self.samples
         fullest = max(samples, key=lambda x: (len(samples[x].anchors), not samples[x].was_used))
         if len(samples[fullest].anchors) == 1:
@@ -131,6 +132,11 @@ class Kept:
         self._drop_spares([x for x, stamp in own.items() if stamp[:1] != offer.get(x, ())[:1]])
         return [office for office, stamp in offer.items() if own.get(office) != stamp]
 
+    def release(self, elsewhere: Mapping[str, Stamp]) -> None:
+        """Drops third copies, whoever gave them, once two other servers have some as new."""
+        spares = ((x, each.stamp) for x, each in self.spares.items() if x in elsewhere)
+        self._drop_spares([x for x, stamp in spares if stamp[0] <= elsewhere[x][0]])
+
     def take_spare(self, giver: str, office: str, sample: Sample, most_bytes: int) -> None:
         if office not in self.spares or self.spares[office].sample.steps <= sample.steps:
             self.spares = self.spares | {office: Spare(giver, sample.stamp, sample)}
@@ -143,14 +149,19 @@ class Kept:
             self._drop_spares([office])
 
     def evict_spare(self) -> Anchor | None:
-        """Takes an anchor of the spare that has most."""
-        left = {x: each.sample.anchors for x, each in self.spares.items() if each.sample.anchors}
-        if not left:
+        """Takes an anchor of the spare that has most, unless an original has more."""
+        counts = {office: len(each.sample.anchors) for office, each in self.spares.items()}
+        most = max(counts.values(), default=0)
+        if not most or any(len(each.anchors) > most for each in self.samples.values()):
             return None
-        fullest = max(left, key=lambda office: len(left[office]))
-        if len(left[fullest]) == 1:
+        fullest = max(counts, key=counts.__getitem__)
+        if most == 1:
             self.standing_by -= {fullest}
         return self.spares[fullest].sample.evict()
+
+    def copies(self) -> list[Sample]:
+        """Lists the originals and the spares."""
+        return [*self.samples.values(), *(each.sample for each in self.spares.values())]
 
     def adopt(self, office: str, sample: Sample) -> None:
         """Lets these stand for the office, unless another server has any of its own."""
@@ -159,8 +170,7 @@ class Kept:
         self.inherited |= {office}
 
     def _fit(self, most_bytes: int) -> None:
-        samples = *self.samples.values(), *(each.sample for each in self.spares.values())
-        size = sum(_length(x) for each in samples for x in each.anchors)
+        size = sum(_length(x) for each in self.copies() for x in each.anchors)
         while size > most_bytes:
             size -= _length(self.evict_spare() or self.evict())
 
