@@ -467,3 +467,9 @@ The sections above list these as unchecked. The same independent checker has now
 | `places-0.3.0.txt` (37dc5a19) | Two fields are renamed, in the same places | as strict |
 
 After that reading, test_salvage's first limit, of 60 s on seed 0, came back as an expected failure, since the system should meet it again. It uses the checked test's scene, and has had no check of its own.
+
+## Offices that are idle or gone
+
+| test | what changed | verdict |
+|---|---|---|
+| test_bequests_in_an_outage | It checked which server was dialled last. The rest are now dialled too, to drop third copies, so it checks which server each spare went to | awaits its independent check |
