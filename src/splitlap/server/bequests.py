@@ -42,7 +42,7 @@ class Bequest(Message, frozen=True):
 class Offer(Message, frozen=True):
     giver: str
     stamps: dict[str, Stamp]
-    elsewhere: dict[str, Stamp] = {}  # the giver's heir has these spares
+    elsewhere: dict[str, Stamp] = msgspec.field(default_factory=dict)  # its heir has these spares
 
 
 class Inherited(Message, frozen=True):

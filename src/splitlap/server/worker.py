@@ -130,7 +130,7 @@ def require_room(job: Job, width: int, client_size: int) -> None:
 
 
 def require_room_for_anchors(job: Job, shape: Shape, offices: int, servers: int) -> None:
-    """Refuses a budget in which the servers could not keep one anchor of each office, and a spare."""
+    """Refuses a budget in which the servers could not keep each office an anchor and a spare."""
     if offices < 2 or not job.train.has_anchors:
         return
     saved = shape.client.size + shape.server.size
