@@ -3,6 +3,7 @@
 import ctypes
 import mmap
 import os
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -29,8 +30,11 @@ def identity() -> bytes:
 
 
 def mapped(size: int) -> mmap.mmap:
-    """Returns memory that is outside the heap."""
-    return mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    """Returns memory that is outside the heap, in huge pages where the kernel has them."""
+    memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    with suppress(OSError):
+        memory.madvise(mmap.MADV_HUGEPAGE)
+    return memory
 
 
 def keep_freed_memory() -> None:

@@ -317,6 +317,9 @@ static void prepare_band(const Product *p, long band) {
         long from = chunk * CHUNK, size = least(CHUNK, p->inputs - from);
         const float *x[BAND];
         _Alignas(LINE) float activated[BAND][CHUNK];
+        Strip *strips = p->strips + band * depth + from / DEEP;
+        for (long i = 0; i < size / DEEP * sizeof(Strip) && !p->is_counted; i += LINE)
+            __builtin_prefetch((char *)strips + i, 1, 2);
         if (*p->curve) activate(p, band, from, size, activated);
         for (long r = 0, token = band * BAND; r < BAND; r++, token++) {
             x[r] = *p->curve ? activated[r] : p->x + token * p->inputs + from;
@@ -326,8 +329,7 @@ static void prepare_band(const Product *p, long band) {
         lower_chunk(p, band, from, size, x);
 #endif
         for (int r = 0; r < BAND && !p->is_counted; r++)
-            count(p, from, p->strips + band * depth + from / DEEP,
-                  p->scales + band * chunks + chunk, r, (const floats *)x[r], size / DEEP);
+            count(p, from, strips, p->scales + band * chunks + chunk, r, (floats *)x[r], size / DEEP);
     }
 #ifdef PAIR_IN_BYTES
     if (p->rank) lower_band(p, band);
@@ -375,8 +377,9 @@ static void prepare_panel(const Product *p, Panel *panel, long index, long from,
     UNROLLED(v, VECTORS) panel->excess[v] = excess[v];
 }
 
-// What to fetch meanwhile: two lines of each of the next chunk's tiles, and part of the next band.
-typedef struct { const char *tiles, *strips; long square_step; } Ahead;
+// What to fetch meanwhile: two lines of each of the next chunk's tiles, part of the next band,
+// and the rows of y that these sums go to.
+typedef struct { const char *tiles, *strips; long square_step; const float *y; long y_step; } Ahead;
 
 // Neither inlined nor unrolled, or gcc shuffles the sums between registers.
 __attribute__((noinline)) static void multiply_chunk(words whole[ROWS][2], const Strip *a, int row,
@@ -391,6 +394,7 @@ __attribute__((noinline)) static void multiply_chunk(words whole[ROWS][2], const
     long step = ahead->square_step, half = SQUARES == 2 ? step : SQUARE / 2;
     for (long k = 0; k < depth; k++, tiles += SQUARES * step, strips += sizeof(Strip)) {
         UNROLLED(i, 2) __builtin_prefetch(tiles + i * half, 0, 2);
+        __builtin_prefetch(ahead->y + k / 2 % ROWS * ahead->y_step + k % 2 * LANES, 1, 2);
         UNROLLED(i, sizeof(Strip) / PANELS / LINE) __builtin_prefetch(strips + i * LINE, 0, 2);
 #ifdef GROUPED
         ROLLED for (long group = 0; group < SQUARES; group++) {
@@ -415,15 +419,16 @@ __attribute__((noinline)) static void multiply_chunk(words whole[ROWS][2], const
 }
 
 INLINE void multiply_band(const Product *p, Panel *panel, long index, long band, long chunk,
-                          const Ahead *ahead, int row, int vector) {
+                          Ahead *ahead, int row, int vector) {
     long chunks = parts(p->inputs, CHUNK), depth = p->inputs / DEEP, from = chunk * DEEPEST;
     long token = band * BAND + row, column = index * SIDE + vector * LANES;
     long last = chunk == chunks - 1;
-    if (last) EACH {
-        long at = (token + r) * p->outputs + column + v * LANES;
-        __builtin_prefetch(p->y + at, 1, 2);
-        if (p->d_factor) __builtin_prefetch(p->d_factor + at, 1, 2);
-    }
+    const Scale *scale = p->scales + band * chunks + chunk;
+    __builtin_prefetch(scale);
+    ahead->y = last ? p->y + token * p->outputs + column : scale->unit;
+    ahead->y_step = last ? p->outputs : 0;
+    if (last && p->d_factor)
+        EACH __builtin_prefetch(p->d_factor + (token + r) * p->outputs + column + v * LANES, 1, 2);
     if (last && p->backward && !row && !vector) UNROLLED(which, 2) if (p->slopes[which]) {
         long size = ZERO && !p->slopes[1] ? 1 : 2, at = slope_index(p, token, column) * LANES;
         for (long i = 0; i < BAND * SIDE * size; i += LINE)
@@ -433,7 +438,6 @@ INLINE void multiply_band(const Product *p, Panel *panel, long index, long band,
     words whole[ROWS][2];
     multiply_chunk(whole, p->strips + band * depth + from, row, panel, vector,
                    least(DEEPEST, depth - from), ahead);
-    const Scale *scale = p->scales + band * chunks + chunk;
     floats(*kept)[VECTORS] = panel->sums[band % BANDS] + row;
     EACH {
         ints exact = (ints)(whole[r][v] - panel->excess[vector + v] - scale->excess[row + r]);

@@ -13,7 +13,7 @@ import torch
 from torch import Tensor
 
 from splitlap.learning.kernels import team
-from splitlap.learning.kernels.buffers import empty
+from splitlap.learning.kernels.buffers import empty, mapped
 from splitlap.learning.kernels.builds import VNNI
 from splitlap.learning.kernels.fused_head import instruction_sets
 from splitlap.learning.kernels.loader import addresses
@@ -62,7 +62,8 @@ class Frozen:
     def __init__(self, weight: Tensor, dtype: torch.dtype) -> None:
         (self.outputs, self.inputs), self.dtype = weight.shape, dtype
         shape = self.outputs // SIDE, self.inputs * dtype.itemsize // 4, SIDE
-        self.tiles = torch.empty(shape, dtype=torch.int32)
+        memory = mapped(self.outputs * self.inputs * dtype.itemsize)
+        self.tiles = torch.frombuffer(memory, dtype=torch.int32).view(shape)
         self.units, self.lengths = torch.ones(2, self.outputs)
         (self._lay_out_int8 if dtype == torch.int8 else self._lay_out_int16)(weight)
 

@@ -28,13 +28,21 @@ static void round_slab(Slab *slab, const floats *rows, long cells) {
 // BAND rows of unsigned cells. If there are `units`, each row has one.
 typedef struct { const uint32_t *at; long row_step, cell_step, cells; const float *units; } Rows;
 
-// to[r * step + v] += row r times slab v, for `n` slabs.
-INLINE void add_slabs(floats *to, long step, Rows a, const Slab *slabs, int n) {
+// Memory that is needed soon, of which `step` bytes are fetched with each cell. A burst of fetches
+// would stall the core.
+typedef struct { const char *at; long step; } Soon;
+
+// to[r * step + v] += row r times slab v, for `n` slabs. With `soon`, it fetches later slabs too.
+INLINE void add_slabs(floats *to, long step, Rows a, const Slab *slabs, int n, Soon *soon) {
     words sums[BAND][2];
     UNROLLED(r, BAND) UNROLLED(v, n) sums[r][v] = slabs[v].start;
     ROLLED for (long i = 0; i < a.cells; i++) {
         words b[2];
         UNROLLED(v, n) b[v] = LOAD(slabs[v].at[i]);
+        if (soon) {
+            __builtin_prefetch(soon->at += soon->step, 0, 2);
+            UNROLLED(v, n) __builtin_prefetch(slabs[v + 4].at + i);
+        }
         UNROLLED(r, BAND) {
             words cell = SPREAD(a.at[r * a.row_step + i * a.cell_step]);
             UNROLLED(v, n) sums[r][v] = multiply_add(sums[r][v], cell, b[v]);
@@ -47,9 +55,9 @@ INLINE void add_slabs(floats *to, long step, Rows a, const Slab *slabs, int n) {
     }
 }
 
-INLINE void add_all_slabs(floats *to, long step, Rows a, const Slab *slabs, long count) {
-    for (long v = 0; v + 1 < count; v += 2) add_slabs(to + v, step, a, slabs + v, 2);
-    if (count % 2) add_slabs(to + count - 1, step, a, slabs + count - 1, 1);
+INLINE void add_all_slabs(floats *to, long step, Rows a, const Slab *slabs, long count, Soon *soon) {
+    for (long v = 0; v + 1 < count; v += 2) add_slabs(to + v, step, a, slabs + v, 2, soon);
+    if (count % 2) add_slabs(to + count - 1, step, a, slabs + count - 1, 1, soon);
 }
 
 // `mix` in each lane, down the rows, which are first multiplied by `before` and then by `after`.
@@ -84,6 +92,13 @@ static Factors factors_of(const Product *p, int is_up, long k) {
 static long down_width(const Product *p) { return p->backward ? p->outputs : p->inputs; }
 static __mmask16 ranks_from(const Product *p, long j) { return (1 << least(LANES, p->rank - j)) - 1; }
 
+// Fetches `count` ranks' worth of block k of `up` or `down`, or of its gradient, from the `first` on.
+INLINE void fetch_ranks(const Product *p, int is_up, const float *matrix, long k, long first, long count) {
+    const float *block = matrix + k * DEEP * (is_up ? p->rank : 1);
+    for (long j = first; j < least(first + count, p->rank); j++) UNROLLED(v, MIXED)
+        __builtin_prefetch(block + j * (is_up ? DEEP : down_width(p)) + v * LANES, 0, 2);
+}
+
 // Block k of `up` or `down`, with LANES of its ranks from j on along the lanes.
 static void load_rows(const Product *p, int is_up, long k, long j, floats rows[DEEP]) {
     if (is_up) {
@@ -93,7 +108,6 @@ static void load_rows(const Product *p, int is_up, long k, long j, floats rows[D
     }
     for (long i = 0; i < LANES; i++) UNROLLED(v, MIXED) {
         const floats *from = (floats *)(p->down + (j + i) * down_width(p) + k * DEEP) + v;
-        __builtin_prefetch(from + 2 * MIXED, 0, 2);
         rows[v * LANES + i] = j + i < p->rank ? *from : all(0);
     }
     UNROLLED(v, MIXED) transpose_square(rows + v * LANES, 1, rows + v * LANES, 1);
@@ -117,10 +131,13 @@ static void arrange_pair(const void *problem, long from, long to) {
     for (long n = from, depth = p->inputs / DEEP; n < to; n++) {
         long is_first = n < depth, k = is_first ? n : n - depth, is_up = is_first == p->backward;
         Factors factors = factors_of(p, is_up, k);
+        const float *matrix = is_up ? p->up : p->down;
         floats rows[DEEP], turned[MIXED][DEEP];
         for (long j = 0; j < p->room; j += LANES) {
             load_rows(p, is_up, k, j, rows);
+            fetch_ranks(p, is_up, matrix, k + 1, j, LANES / 2);
             mix_rows(rows, factors.plain, factors.counted);
+            fetch_ranks(p, is_up, matrix, k + 1, j + LANES / 2, LANES / 2);
             if (is_first) {
                 round_slab(p->first + k * rank_vectors(p) + j / LANES, rows, CELLS);
                 continue;
@@ -133,14 +150,16 @@ static void arrange_pair(const void *problem, long from, long to) {
     }
 }
 
-// Works out a band's `low` from its counts, and rounds that too.
+// Works out a band's `low` from its counts, and rounds that too. It fetches the next band's x.
 static void lower_band(const Product *p, long band) {
     long depth = p->inputs / DEEP, vectors = rank_vectors(p);
     floats *low = memset(p->low + band * BAND * p->room, 0, BAND * p->room * sizeof(float));
+    long step = least(LINE, BAND * DEEP * sizeof(float) / (CELLS * parts(vectors, 2)));
+    Soon soon = {(char *)(p->x + (band + 1) * BAND * p->inputs), p->is_counted ? 0 : step};
     for (long k = 0; k < depth; k++) {
         const Scale *scale = p->scales + band * parts(p->inputs, CHUNK) + k / DEEPEST;
         Rows a = {p->strips[band * depth + k].at[0], CELLS, 1, CELLS, scale->unit};
-        add_all_slabs(low, vectors, a, p->first + k * vectors, vectors);
+        add_all_slabs(low, vectors, a, p->first + k * vectors, vectors, &soon);
     }
     for (long s = 0; s < rank_strips(p); s++)
         for (long r = 0, at = band * rank_strips(p) + s; r < BAND; r++) {
@@ -161,7 +180,7 @@ INLINE void add_pair(const Product *p, floats sums[BAND][VECTORS], long panel, l
         long at = band * strips + s, cells = least(DEEP, p->room - s * DEEP) / 4;
         Rows a = {p->low_strips[at].at[0], CELLS, 1, cells, p->low_scales[at].unit};
         const Slab *slabs = p->second + (panel / PANELS * strips + s) * MIXED;
-        add_slabs(sums[0], VECTORS, a, slabs + panel % PANELS * VECTORS, VECTORS);
+        add_slabs(sums[0], VECTORS, a, slabs + panel % PANELS * VECTORS, VECTORS, NULL);
     }
 }
 
@@ -206,6 +225,7 @@ static void learn(const Product *p, int is_up, long k) {
     long chunk = k / DEEPEST + (is_up ? 0 : parts(p->inputs, CHUNK)), bands = parts(p->tokens, BAND);
     const Strip *strips = (is_up ? p->strips : p->kept_strips) + k;
     floats sums[DEEP][vectors], rows[DEEP];
+    long share = parts(p->rank, token_blocks(p) * DEEP / BAND);
     memset(sums, 0, sizeof(sums));
     for (long block = 0; block < token_blocks(p); block++) {
         _Alignas(LINE) uint32_t cells[CELLS][DEEP];
@@ -215,8 +235,11 @@ static void learn(const Product *p, int is_up, long k) {
             cells_across(cells[i], strip->at + 4 * i % BAND);
         }
         const Slab *slabs = p->thin + (chunk * token_blocks(p) + block) * vectors;
-        for (long d = 0; d < DEEP; d += BAND)
-            add_all_slabs(sums[d], vectors, (Rows){cells[0] + d, 1, DEEP, CELLS}, slabs, vectors);
+        for (long d = 0; d < DEEP; d += BAND) {
+            fetch_ranks(p, is_up, is_up ? p->d_up : p->d_down, k, (block * DEEP + d) / BAND * share, share);
+            Rows a = {cells[0] + d, 1, DEEP, CELLS};
+            add_all_slabs(sums[d], vectors, a, slabs, vectors, NULL);
+        }
     }
     Factors factors = factors_of(p, is_up, k);
     for (long v = 0; v < vectors; v++) {
