@@ -42,6 +42,7 @@ class Scoring:
         self._most_under_way, self._largest = 1, costs.evaluation_bytes
         self._order: t.StartEvaluation | None = None
         self._queue: list[tuple[Session, bytes]] = []
+        self._passes: dict[Session, HeldOutPass] = {}  # whose output each one awaits
 
     @property
     def needs_room(self) -> bool:
@@ -53,7 +54,7 @@ class Scoring:
 
         Those of a kept checkpoint only help to choose one.
         """
-        return self._order is not None and not self._order.kept
+        return self._order is not None and (not self._order.kept or bool(self._order.overtaken))
 
     @property
     def _may_hold_up_save(self) -> bool:
@@ -73,7 +74,7 @@ class Scoring:
         for session in self.due:
             session.is_scoring = True
         self.core.log("reached", point="scoring", offices=len(self.due))
-        block = EARLIER if order.kept else UNTRAINED
+        block = order.overtaken or (EARLIER if order.kept else UNTRAINED)
         newest = self.feed.at_barrier if order.is_ahead else self.feed.saved
         self._block = m.Block(block, earlier, True, False) if earlier else newest
 
@@ -110,6 +111,13 @@ class Scoring:
             self.leave_out(session)
         return dropped
 
+    def call_off(self) -> list[Session]:
+        """Ends the round, and returns those who had yet to score."""
+        sessions = [*self.due, *self._under_way]
+        for session in sessions:
+            self.leave_out(session)
+        return sessions
+
     def leave_out(self, session: Session) -> None:
         session.evaluations_missed += session in self._under_way
         self.stop(session)
@@ -117,10 +125,10 @@ class Scoring:
     def awaits(self, session: Session, number: int) -> bool:
         return session.owes_held_out and number == session.evaluations_missed
 
-    def take_activation(self, session: Session, payload: bytes, now: float) -> None:
+    def take_activation(self, session: Session, payload: bytes, index: int, now: float) -> None:
         """An office sends one at a time, so the round ends soonest if the longest go first."""
         session.owes_held_out, session.heard_at = False, now
-        session.evaluated += 1
+        session.evaluated = min(max(session.evaluated, index) + 1, session.held_out)
         insort(self._queue, (session, payload), key=lambda x: x[0].evaluated - x[0].held_out)
 
     def take_score(self, session: Session, score: m.Score, now: float) -> None:
@@ -150,16 +158,20 @@ class Scoring:
         of_base, alike = next(groupby(self._queue[:size], lambda each: _is_of_base(each[0])))
         requests = list(alike)
         self._queue = self._queue[len(requests) :]
-        return HeldOutPass(requests, of_base)
+        task = HeldOutPass(requests, of_base)
+        self._passes |= {session: task for session, _ in requests}
+        return task
 
     def pass_finished(self, task: HeldOutPass, outcomes: list[Outcome], now: float) -> None:
         for (session, _), outcome in zip(task.requests, outcomes, strict=True):
-            session.reference = b""
-            if session in self._under_way:
+            if self._passes.get(session) is task:
+                del self._passes[session]
+                session.reference = b""
                 self._ask(session, m.HeldOutOutput(outcome.payload, outcome.reference), now)
 
     def stop(self, session: Session) -> None:
         self.due.pop(session, None)
+        self._passes.pop(session, None)
         session.owes_held_out = session.is_scoring = False
         session.reference = b""
         if session in self._under_way:
@@ -177,7 +189,7 @@ class Scoring:
         with_answers = with_test and not self._order.is_untrained
         passes = self._passes_to_check(session) if with_answers else 0
         wanted = session.scores_base, with_test, with_answers, passes, self._order.is_check
-        order = m.Evaluate(self._block.id, lacking, number, before, *wanted)
+        order = m.Evaluate(self._block.id, lacking, number, before, *wanted, may_go_on=True)
         self._ask(session, order, now)
 
     def _passes_to_check(self, session: Session) -> int:
