@@ -133,7 +133,8 @@ async def open_generation(
     past = rollback, commit.marks, restore
     upgraded = watch.server.upgraded.is_set()
     begin = Begin(commit.generation, job, addresses, commit.start, *past, upgraded=upgraded)
-    begin = replace(begin, current=watch.server.current.is_set())
+    is_round = bool(commit.updated(start.record).history.rounds.pupils)
+    begin = replace(begin, current=watch.server.current.is_set(), is_round=is_round)
     return replace(begin, salvage=salvage, next_checkpoint=commit.next_checkpoint)
 
 

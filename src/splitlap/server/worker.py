@@ -6,6 +6,7 @@
 import math
 import time
 from bisect import bisect_left
+from collections.abc import Callable
 
 import torch
 from msgspec import Struct
@@ -16,6 +17,7 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.answer_weights import answer_weights, prominence
 from splitlap.learning.blocks import ServerBlock
+from splitlap.learning.first_ranks import FirstRanks
 from splitlap.learning.model import Shape
 from splitlap.learning.objective import CrossEntropy, Divergence, Objective, Ratings
 from splitlap.learning.rehearsal import Rehearsal
@@ -199,6 +201,7 @@ class Worker(Sizes):
             tokens = sum(int.from_bytes(item.mask).bit_count() for item in taken)
             if due := self._rehearsal.due(weights, len(taken), tokens, taken[0].activation[:256]):
                 done.rehearsed, own = due
+                own = only(own) if (only := self._taker(task)) else own
                 done.checksum += checksum(own)
                 self._own(gradient).add_(own)
         done = done.with_gradient(gradient)  # last: it waits for a GPU
@@ -219,7 +222,11 @@ class Worker(Sizes):
 
     def _own(self, gradient: Tensor) -> Tensor:
         """Returns the server block's part of a gradient."""
-        return gradient[len(gradient) - self.block.layout.size :]
+        return gradient[max(0, len(gradient) - self.block.layout.size) :]
+
+    def _taker(self, task: Task) -> Callable[[Tensor], Tensor] | None:
+        """Returns what cuts a gradient down to the ranks that are being trained, if not all."""
+        return FirstRanks(self.block.layout, task.ranks).take if task.ranks else None
 
     def _run_at_one_cut(self, task: Task, weights: Tensor) -> tuple[list[Outcome], Tensor | None]:
         match task.kind:
@@ -331,7 +338,7 @@ class Worker(Sizes):
         backward = self._differentiate(batch, objective, weights, emphasis, rows)
         if emphasis is not None:  # a short chat that stood out in a merge would show its words
             backward = replace(backward, returned=backward.returned / emphasis)
-        if backward.gradient is not None:
+        if backward.gradient is not None and not batch.task.ranks:
             shared = backward.gradient[: -self.block.layout.size]
             if emphasis is not None:
                 shared /= emphasis.max()
@@ -383,8 +390,9 @@ class Worker(Sizes):
             weighted = batch.weighted(rated, at)
             if emphasis is not None:
                 weighted = weighted * emphasis[at]
+            wanted = not batch.task.replay, note, self._taker(batch.task)
             part, returned = self.block.backward(
-                weights, inputs, weighted, batch.mask[at], None, graph, not batch.task.replay, note
+                weights, inputs, weighted, batch.mask[at], None, graph, *wanted
             )
             gradient = added(gradient, part)
             pieces.append((outputs, gradients, returned, rated))

@@ -98,7 +98,7 @@ class Leader(Core):
         self.is_current = current  # see `Rollout.is_current`
         self.directory = Directory(self, generation, start.accounts, model, job.train.epochs, book)
         max_lag = lag_of_round(job, book) if book.pupils else job.train.lag_bound
-        self.batching = Batching(servers, max_lag)
+        self.batching = Batching(servers, max_lag, is_round=bool(book.pupils))
         self.placement = Placement(servers)
         accounts = self.directory.accounts
         self.measures = Measures(
