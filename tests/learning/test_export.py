@@ -23,6 +23,7 @@ from splitlap.learning.start import with_start
 from splitlap.learning.tokenizer import PLAIN_TEMPLATE, ModelTokenizer
 from splitlap.records.document import Chat, Message
 from splitlap.records.tokenising import NO_LOSS, Tokeniser
+from splitlap.protocol.lifecycle.state import Commit
 from splitlap.server.model_check import check_new_job
 
 CHATML = (
@@ -284,6 +285,7 @@ def test_the_trial_before_training_writes_the_adapter_as_the_export_will(tmp_pat
 
 def test_the_heir_of_a_model_that_recites_waits_for_approval(tmp_path):
     job = job_for(folder := write_model(tmp_path / "base", "qwen2"))
-    for recited, fetch in (0, job.clients.fetch), (1, "approved"):
+    for recited in 0, 1:
         export(folder, job, *initial_weights(folder, job), out := tmp_path / "out", recited=recited)
-        assert check_new_job(job_for(folder, start_from=str(out)))[0].clients.fetch == fetch
+        heir = check_new_job(job_for(folder, start_from=str(out)))[0]
+        assert Commit().awaits_approval(heir) == bool(recited)

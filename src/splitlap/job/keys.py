@@ -165,6 +165,8 @@ class Model(Section, frozen=True, dict=True):
     """Filled in: its chat templates and generation settings."""
     start_offices: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     """Filled in: those that taught it or its base, if `start_taught` does not name all."""
+    start_recited: int | msgspec.UnsetType = msgspec.UNSET
+    """Filled in: the offices whose text it, its base or an ancestor was found to recite."""
 
     @cached_property
     def cuts_by_client(self) -> dict[str, OwnCut]:

@@ -39,6 +39,7 @@ def continued(saved: Job, new: Job) -> Job:
         kept["train.window"] = safe if new.train.mode == "async" else None
     model = replace(new.model, start_is_export=saved.model.start_is_export)
     model = replace(model, start_offices=saved.model.start_offices)
+    model = replace(model, start_recited=saved.model.start_recited)
     model = replace(model, start_taught=saved.model.start_taught, start_text=saved.model.start_text)
     return filled(replace(keeping_replay(saved, new), model=model), kept)
 

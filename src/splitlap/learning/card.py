@@ -57,7 +57,7 @@ taught it and have no check of this checkpoint on record.
 RECITED = """
 ## Recital
 
-Its job found that it gives the text of {offices} word for word.
+It, or a model that it started from, was found to give the text of {offices} word for word.
 """
 OLDER_LAYOUT = """
 ## Prompts
@@ -81,7 +81,7 @@ class Provenance(msgspec.Struct, frozen=True):
     run: str = ""  # the folder of the local run that it is from, unless it lies in that
     unlearnt: dict[str, Standing] = {}  # by office, as in `UNLEARNT`
     earlier: tuple[str, ...] = ()  # offices, as in `EARLIER`
-    recited: int = 0  # the offices whose prose the job found it to recite
+    recited: int = 0  # the offices whose text it, or an ancestor, was found to recite
 
     @property
     def teachers(self) -> set[str]:

@@ -93,20 +93,22 @@ def with_start(job: Job) -> Job:
 
 
 def with_lineage(job: Job, base: Path) -> Job:
-    """Notes the offices that taught its start, or its base if that is a merged export.
-
-    What either was found to recite, its heir may too. Only the operator can then release that.
-    """
+    """Notes the offices that taught its start, or its base if that is a merged export."""
     start = read_provenance(Path(job.model.start_from)) if job.model.start_from else None
     cards = [each for each in (base_card(job, base), start) if each]
-    if any(each.recited for each in cards):
-        _log.warning(RECITING_START)
-        job = replace(job, clients=replace(job.clients, fetch="approved"))
     names = {name for each in cards for name in each.teachers}
-    if names <= inherited(job):
-        return job
-    names.update(job.model.start_offices or ())
-    return replace(job, model=replace(job.model, start_offices=tuple(sorted(names))))
+    return inheriting(job, names, max((each.recited for each in cards), default=0))
+
+
+def inheriting(job: Job, teachers: set[str], recited: int) -> Job:
+    """Adds to a job's lineage, which only grows. What an ancestor recites, its heirs may too."""
+    model = job.model
+    if not teachers <= inherited(job):
+        model = replace(model, start_offices=tuple(sorted({*teachers, *(model.start_offices or ())})))
+    if recited > (model.start_recited or 0):
+        _log.warning(RECITING_START)
+        model = replace(model, start_recited=recited)
+    return replace(job, model=model)
 
 
 def base_card(job: Job, base: Path) -> Provenance | None:

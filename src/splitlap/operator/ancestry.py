@@ -10,14 +10,15 @@ from msgspec.structs import replace
 from splitlap.errors import RunError, UserError
 from splitlap.job import UNNAMED, Job, job_number
 from splitlap.learning.model_files import is_model, resolve_model
-from splitlap.learning.start import base_card
+from splitlap.learning.start import base_card, inheriting
 from splitlap.operator.checkpoints import load_record
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.delivery import given_folder
-from splitlap.operator.lineage import noted_teachers
+from splitlap.operator.lineage import Export, notes_of
 from splitlap.operator.serials import give
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.commands import Trace
+from splitlap.protocol.recital import offices_recited
 from splitlap.protocol.removal import inherited, own_teachers
 from splitlap.storage.commit import Commit
 from splitlap.storage.jobs import KeptJob, all_jobs
@@ -36,24 +37,28 @@ def ledger_if_needed(folder: Path, commit: Commit) -> Record | None:
     return None
 
 
-def with_known_teachers(
+def with_known_lineage(
     cluster: Path, jobs: Sequence[KeptJob], job: Job, fingerprint: str, base: Path
 ) -> Job:
-    """Adds to a new job's lineage whoever the cluster knows to have taught its base or start."""
-    names = _teachers_of_base(cluster, jobs, job, fingerprint, base)
+    """Adds to a new job's lineage what the cluster knows of its base and start, cards or none."""
+    notes = notes_of(cluster, base)
     if job.model.start_from:
-        names |= noted_teachers(cluster, Path(job.model.start_from))
-    if not (names := names - inherited(job)):
-        return job
-    names.update(job.model.start_offices or ())
-    return replace(job, model=replace(job.model, start_offices=tuple(sorted(names))))
+        notes += notes_of(cluster, Path(job.model.start_from))
+    names = _teachers_of_base(notes, jobs, job, fingerprint, base) - inherited(job)
+    return inheriting(job, names, max((_recited(each, jobs) for each in notes), default=0))
+
+
+def _recited(export: Export, jobs: Sequence[KeptJob]) -> int:
+    """Its checkpoint may have been scored only since."""
+    commits = (each.commit for each in jobs if job_number(each.commit.job) == export.job)
+    return max([export.recited, *(offices_recited(x.recitals, export.checkpoint) for x in commits)])
 
 
 def _teachers_of_base(
-    cluster: Path, jobs: Sequence[KeptJob], job: Job, fingerprint: str, base: Path
+    notes: Sequence[Export], jobs: Sequence[KeptJob], job: Job, fingerprint: str, base: Path
 ) -> set[str]:
     """A card of an earlier release leaves out who taught its own base."""
-    facts, names = base_card(job, base), noted_teachers(cluster, base)
+    facts, names = base_card(job, base), {name for each in notes for name in each.teachers}
     bases = {fingerprint, facts.fingerprint} if facts else {fingerprint}
     names.update(facts.teachers if facts else ())
     for commit in (each.commit for each in jobs if each.commit.model in bases):
@@ -87,7 +92,7 @@ def _traced(cluster: Path, jobs: Sequence[KeptJob], kept: KeptJob) -> set[str]:
             model.name, model.revision, patient=False
         )
         if is_model(fingerprint, base):
-            return _teachers_of_base(cluster, jobs, kept.job, fingerprint, base)
+            return _teachers_of_base(notes_of(cluster, base), jobs, kept.job, fingerprint, base)
     if not model.start_offices:
         _log.warning(UNTRACED, job_number(kept.commit.job), printable(model.name))
     return set(model.start_offices or {UNNAMED})

@@ -38,7 +38,7 @@ from splitlap.wire.channel import ChannelClosed
 if TYPE_CHECKING:
     from splitlap.storage.contents import Contents
 
-RECITES = "This checkpoint recites the text of %s, which anyone who has it can draw out."
+RECITES = "This checkpoint, or its ancestor, recites the text of %s, which anyone can draw out."
 
 _log = logging.getLogger(__name__)
 
@@ -144,11 +144,12 @@ def export_checkpoint(
     record = saved.record
     as_first = {name: x.digest for name, x in record.accounts.items() if not x.rereads.was_reread}
     splits = (split for name, split in record.history.splits.items() if name in as_first)
+    recited = commit.recited(record, saved.job)
 
     def note(written: Path) -> None:
         if not (is_server_folder(folder) or is_run(folder)):
             names = teachers(saved.job, commit, record)
-            note_export(folder, job_number(commit.job), record.number, out, names, written)
+            note_export(folder, job_number(commit.job), record.number, out, names, recited, written)
 
     export(
         base,
@@ -166,7 +167,7 @@ def export_checkpoint(
         trained_on=commit.model,
         unlearnt=commit.unlearnt(record),
         earlier=tuple(sorted(inherited(saved.job, commit))),
-        recited=(recited := commit.recited(record)),
+        recited=recited,
         before_release=note,
     )
     if recited:

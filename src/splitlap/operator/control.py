@@ -13,7 +13,7 @@ from splitlap.job import NEWEST_KEYS, Job, continued, job_number
 from splitlap.job.selection import included, require_matched
 from splitlap.learning.model_files import base_folder, has_digest, is_model, relocated
 from splitlap.learning.start import job_fingerprint, with_start
-from splitlap.operator.ancestry import ledger_if_needed, with_known_teachers
+from splitlap.operator.ancestry import ledger_if_needed, with_known_lineage
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.delivery import deliver, deliver_wanted, given_folder, keep_start, note_given
 from splitlap.operator.lineage import (
@@ -127,7 +127,7 @@ def submit(folder: Path, job: Job, base: Path, given: bool = False) -> int:
     with commanding(folder) as cluster:
         require_matched(job, (roster := cluster.roster.read()).clients)
         if read_rollout(cluster.shared).is_upgraded:  # or its nodes would refuse the key
-            job = with_known_teachers(cluster.folder, all_jobs(cluster.shared), job, model, base)
+            job = with_known_lineage(cluster.folder, all_jobs(cluster.shared), job, model, base)
         cure = "Start from an earlier one that `splitlap export` wrote, or from the base model."
         require_none_removed(cluster.removed(), inherited(job), "the job's starting model", cure)
         _require_room_for_anchors(job, base, roster)
@@ -158,9 +158,11 @@ def _require_room_for_anchors(job: Job, base: Path, roster: RosterView) -> None:
 
 def _require_known_keys(cluster: Cluster, job: Job) -> None:
     """A node of an earlier release could not read a job that has one of the newest keys."""
-    for key in NEWEST_KEYS:
-        is_set = attrgetter(key)(job) is not msgspec.UNSET
-        if is_set and not read_rollout(cluster.shared).is_upgraded:
+    rollout = read_rollout(cluster.shared)
+    is_known = dict.fromkeys(NEWEST_KEYS, rollout.is_upgraded)
+    is_known["model.start_recited"] = rollout.is_current
+    for key in is_known:
+        if attrgetter(key)(job) is not msgspec.UNSET and not is_known[key]:
             raise UserError(
                 f"this job has {key}, which earlier releases cannot read. Finish the cluster's "
                 "upgrade first, with `splitlap upgrade`."

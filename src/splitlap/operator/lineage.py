@@ -32,6 +32,7 @@ class Export(msgspec.Struct, frozen=True):
     at: float
     weights: str = ""  # their digest, by which a copy with no card is known
     teachers: tuple[str, ...] = ()
+    recited: int = 0  # as on its card
 
 
 class Submitted(msgspec.Struct, frozen=True):
@@ -51,11 +52,17 @@ def noted_jobs(cluster: Path) -> list[Submitted]:
 
 
 def note_export(
-    cluster: Path, job: int, checkpoint: int, out: Path, teachers: set[str], written: Path
+    cluster: Path,
+    job: int,
+    checkpoint: int,
+    out: Path,
+    teachers: set[str],
+    recited: int,
+    written: Path,
 ) -> None:
     """Notes an export that is `written`, and not yet in place. A removal knows it only by this."""
     shown = str(out.resolve()).encode(errors="backslashreplace").decode()
-    lineage = weights_digest(written), tuple(sorted(teachers))
+    lineage = weights_digest(written), tuple(sorted(teachers)), recited
     with writing(path := cluster / EXPORTS_FILE):
         _note(path, Export(job, checkpoint, shown, time.time(), *lineage))
 
@@ -80,10 +87,10 @@ def _noted(path: Path, kind: type[T]) -> list[T]:
     return notes
 
 
-def noted_teachers(cluster: Path, model: Path) -> set[str]:
-    """Names who taught an adapter or a whole model, if that has the weights of an export."""
+def notes_of(cluster: Path, model: Path) -> list[Export]:
+    """Finds the exports that had the weights of this adapter or whole model."""
     weights = weights_digest(model)
-    return {name for x in noted_exports(cluster) if x.weights == weights for name in x.teachers}
+    return [each for each in noted_exports(cluster) if each.weights == weights]
 
 
 def require_none_removed(removed: Collection[str], names: set[str], model: str, cure: str) -> None:

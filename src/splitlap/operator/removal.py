@@ -30,6 +30,7 @@ from splitlap.storage.roster import Removal
 from splitlap.wire.transfer import FILES_FOLDER
 
 START_KEYS = "start_digest", "start_rank", "start_is_export", "start_taught", "start_text"
+LINEAGE_KEYS = "start_offices", "start_recited"
 TO_SUBMIT = "`splitlap submit` a job that starts from a model which it did not teach."
 
 
@@ -134,7 +135,8 @@ def retrain(folder: Path, findings: Findings) -> None:
         )
     # The kept adapter has neither its card nor its tokenizer, so its job's word on those stands.
     checked = check_new_job(job, base)[0]
-    job = replace(checked, model=replace(job.model, start_offices=checked.model.start_offices))
+    lineage = {key: getattr(checked.model, key) for key in LINEAGE_KEYS}
+    job = replace(checked, model=replace(job.model, **lineage))
     if last.commit.final is None:
         control.request_stop(folder)
     control.submit(folder, job, base, bool(given))
@@ -196,7 +198,7 @@ def _with_ancestors(last: KeptJob, jobs: Sequence[KeptJob]) -> list[KeptJob]:
 
 def _again(job: Job, clean: Model, folder: Path) -> Job:
     """Returns the job with that base and start, and to teach every office's whole text."""
-    start = {key: getattr(clean, key) for key in ("name", "revision", *START_KEYS, "start_offices")}
+    start = {key: getattr(clean, key) for key in ("name", "revision", *START_KEYS, *LINEAGE_KEYS)}
     adapter = folder.resolve() / FILES_FOLDER / clean.start_digest if clean.start_digest else None
     if adapter and not has_digest(adapter.name, adapter):
         raise UserError(f"{adapter}, the newest clean ancestor, is damaged or gone. {TO_SUBMIT}")

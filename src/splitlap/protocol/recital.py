@@ -85,6 +85,10 @@ def recited(counts: Findings, checkpoint: int) -> dict[str, Recital]:
     return dict(sorted(found.items()))
 
 
+def offices_recited(counts: Findings, checkpoint: int) -> int:
+    return len({name.partition("/")[0] for name in recited(counts, checkpoint)})
+
+
 def _stands(own: Recital, was_found: bool) -> bool:
     """Counts that are only no longer clear lift nothing: they must be back at what chance gives."""
     return not _is_as_by_chance(own) and (was_found or recites(own))

@@ -610,7 +610,8 @@ class Node:
             unlearnt = {names[office]: x for office, x in commit.unlearnt(record).items()}
             before = tuple(sorted(names.get(office, UNNAMED) for office in earlier))
             about = steps, record.older_split, dict(sorted(unlearnt.items())), before
-            whole = m.Weights(reference.number, files[WEIGHTS_FILE], *about, commit.recited(record))
+            recited = commit.recited(record, job)
+            whole = m.Weights(reference.number, files[WEIGHTS_FILE], *about, recited)
             await send_in_pieces(channel, whole)
 
     async def keep_looking(self) -> None:

@@ -171,7 +171,9 @@ class Commit(Struct, frozen=True, kw_only=True):
         return replace(self, recitals=recital.lasting(recital.joined(self.recitals, counts)))
 
     def awaits_approval(self, job: Job) -> bool:
-        return self.is_doubted or (is_held(job) and not self.is_approved)
+        """No office's count can clear an ancestor's recital, whose text it may not have."""
+        needs_approval = is_held(job) or bool(job.model.start_recited)
+        return self.is_doubted or (needs_approval and not self.is_approved)
 
     @property
     def best(self) -> int | None:
@@ -225,10 +227,10 @@ class Commit(Struct, frozen=True, kw_only=True):
         named = sorted(wrong | history.unchecked(record.candidate))
         return {office: standings.get(office, Standing()) for office in named}
 
-    def recited(self, record: Record) -> int:
-        """Counts the offices whose prose that checkpoint was found to recite."""
+    def recited(self, record: Record, job: Job) -> int:
+        """Counts the offices whose prose that checkpoint, or an ancestor, was found to recite."""
         counts = recital.joined(self.recitals, self._history(record).recital_counts)
-        return len({x.partition("/")[0] for x in recital.recited(counts, record.number)})
+        return max(recital.offices_recited(counts, record.number), job.model.start_recited or 0)
 
     def _history(self, record: Record) -> History:
         return (self._verdict and self._verdict.history) or record.history

@@ -1,0 +1,334 @@
+"""Draws chains of jobs through the operator's real commands, and judges each by the true lineage.
+
+Only training is stood in for: it commits new random weights, by the leader's own steps. So the
+oracle knows every model by its weights, whatever its card or the registry says.
+"""
+
+import asyncio
+import itertools
+import random
+import shutil
+import time
+from collections import Counter
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from types import SimpleNamespace
+from typing import NamedTuple
+from unittest.mock import AsyncMock, Mock, patch
+
+import torch
+from msgspec.structs import replace
+from ports import reserved_address
+
+from splitlap.cli import fetch, remove
+from splitlap.errors import UserError
+from splitlap.job import UNNAMED, Clients, Job, Model, job_number
+from splitlap.job.selection import included
+from splitlap.learning.builtin import write_builtin_model
+from splitlap.learning.card import PROVENANCE_FILE, read_provenance
+from splitlap.learning.model import describe
+from splitlap.learning.model_files import weights_digest
+from splitlap.learning.start import job_fingerprint
+from splitlap.operator import checkpoints, control, holdings, removal
+from splitlap.operator.cluster import Cluster, init_cluster
+from splitlap.operator.recovery import recover
+from splitlap.protocol import messages as m
+from splitlap.protocol.evaluation import History
+from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.lifecycle.commands import Close, End, Lead, Open, Save
+from splitlap.protocol.lifecycle.state import Kept
+from splitlap.protocol.marks import Completions, Recital
+from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.status import Status
+from splitlap.server import model_check
+from splitlap.server.enrol import open_server
+from splitlap.server.node import Node
+from splitlap.server.watch import Watch
+from splitlap.storage.changes import change
+from splitlap.storage.checkpoints import seal
+from splitlap.storage.commit import read_commit, read_job
+from splitlap.storage.contents import Contents
+from splitlap.storage.jobs import all_jobs
+from splitlap.storage.ownership import store_of
+from splitlap.storage.registry import RegistrySettings
+from splitlap.storage.sqlite import SqliteRegistry
+
+CLUSTER, SERVER = Path("cluster"), Path("server")
+RECITING = Recital(passages=Completions(20, 20))
+real_copies = checkpoints._copies
+
+
+class Truth(NamedTuple):
+    teachers: frozenset = frozenset()
+    recites: bool = False
+
+    def __or__(self, other):
+        return Truth(self.teachers | other.teachers, self.recites or other.recites)
+
+
+class Out(NamedTuple):
+    """A model that has left the cluster."""
+
+    folder: Path
+    base: str  # which is the folder itself, if it is merged
+
+
+class CutShort(BaseException):
+    pass
+
+
+@contextmanager
+def stand_ins():
+    """No server listens, and no job needs its trial."""
+    with (
+        patch.object(checkpoints, "_copies", lambda _, at: real_copies(SERVER, at)),
+        patch.object(control, "deliver"),
+        patch.object(holdings, "announce"),
+        patch.object(removal, "read_status", return_value=None),
+        patch.object(model_check, "check_job"),
+        patch("splitlap.learning.export.require_exportable"),
+        patch.object(fetch, "clean_up_on_sigterm"),
+        patch.object(fetch, "use_cores"),
+        patch.object(fetch, "accepted_digests", return_value=()),
+    ):
+        yield
+
+
+class Chain:
+    def __init__(self, seed):
+        self.draw, self.numbers, self.seen = random.Random(seed), itertools.count(), Counter()
+        torch.manual_seed(seed)
+        write_builtin_model(base := Path("base").resolve(), layers=2, width=32)
+        self.outs, self.removed, self.approved = [Out(base, str(base))], set(), set()
+        self.by_weights, self.by_checkpoint = {weights_digest(base): Truth()}, {}
+        job = Job(Model(str(base), lora_rank=2), clients=Clients(only=("office-0",)))
+        registry = RegistrySettings(path="cluster/registry.sqlite")
+        self.cluster = init_cluster(CLUSTER, job, registry, job_fingerprint(job, base))
+        self.cluster.invite_server("server", reserved_address(), Path("server.invite"))
+        for _ in range(4):
+            self.invite()
+        self.snapshot = self.cluster.shared.scan("")
+
+    def run(self, steps):
+        acts = {self.submit: 5, self.export: 4, self.fetch: 2, self.lose_card: 2, self.approve: 1}
+        acts |= {self.resume: 1, self.remove: 1, self.take_snapshot: 0.5, self.restore: 0.7}
+        for act in self.draw.choices([*acts], [*acts.values()], k=steps):
+            self.train()
+            self.look()
+            print(act.__name__)
+            try:
+                act()
+            except (UserError, CutShort) as error:
+                print("   ", repr(error))
+                self.seen[f"{act.__name__} refused"] += 1
+            else:
+                self.seen[act.__name__] += 1
+            self.removed |= self.cluster.removed().keys()
+            self.try_every_fetch()
+        return self.seen
+
+    # What the servers do.
+
+    def train(self):
+        registry, roster = Cluster.open(CLUSTER).registry, self.cluster.roster
+        commit, job = read_commit(registry)[0], read_job(registry)
+        if commit.final or commit.is_stopping:
+            return
+
+        def lead(step):
+            return change(registry, roster.read, Lead(read_commit(registry)[0], step))[0]
+
+        offices = sorted(included(job, roster.read().clients))
+        taught = self.draw.sample(offices, min(len(offices), self.draw.randint(1, 2)))
+        recites = bool(taught) and self.draw.random() < 0.2
+        earlier = self.by_checkpoint[commit.newest] if commit.newest else self.start_of(job)
+        accounts = checkpoints.load_record(CLUSTER, "last").accounts if commit.newest else {}
+        done = Ranges.below(4)
+        accounts = accounts | {name: Account(64 * "0", 4, done, done) for name in taught}
+        commit = lead(Open(("server",), commit.model, (1, 1), True, 1, time.time()))
+        record = Record(
+            number=commit.next_checkpoint, generation=commit.generation, accounts=accounts
+        )
+        shape = describe(Path(job.model.name), job)
+        blocks = (0.01 * torch.randn(each.size) for each in (shape.client, shape.server))
+        files = Contents(record, job, *blocks, {}, (shape.client, shape.server)).to_files()
+        reference, files = seal(number := record.number, record.generation, files)
+        store_of(SERVER, commit.job).write(reference, files)
+        self.by_checkpoint[reference] = earlier | Truth(frozenset(taught), recites)
+        found, none = {number: {taught[0]: RECITING}} if recites else {}, frozenset()
+        kept, names = Kept(reference, ("server",)), frozenset(accounts)
+        lead(Save(kept, 2, none, number, none, True, teachers=names, recitals=found))
+        end = End(Status(mode="async", ending="limit", checkpoint=number), job)
+        lead(Close(History(), number, number, end=end))
+
+    def look(self):
+        Watch(open_server(Path("server.invite")), SERVER)._disk.shutdown()
+
+    def ask_weights(self, kept, office):
+        files = kept.commit.preferred and checkpoints.fetch_copy(CLUSTER, kept.commit.preferred)
+        node, sent = Mock(), []
+        node.watch.server.registry = self.cluster.shared
+        node.watch.server.roster = self.cluster.roster
+        node.upkeep.copies_of().lend = AsyncMock(return_value=files)
+        channel = Mock(send=sent.append, send_and_wait=AsyncMock(side_effect=sent.append))
+        channel.peer.name = office
+        asyncio.run(Node._send_weights(node, channel, kept.job, kept.commit))
+        return sent[0]
+
+    # The oracle.
+
+    def start_of(self, job):
+        folders = filter(None, [job.model.name, job.model.start_from])
+        first, *rest = (self.by_weights[weights_digest(Path(each))] for each in folders)
+        return first | rest[0] if rest else first
+
+    def truth_of(self, kept):
+        newest = kept.commit.newest
+        return self.by_checkpoint[newest] if newest else self.start_of(kept.job)
+
+    def require_clean(self, truth):
+        assert not truth.teachers & self.removed
+
+    def try_every_fetch(self):
+        for kept in self.jobs():
+            for office in sorted(included(kept.job, self.cluster.roster.read().clients))[:1]:
+                answer, truth = self.ask_weights(kept, office), self.truth_of(kept)
+                is_held = truth.recites and kept.commit.newest not in self.approved
+                if isinstance(answer, m.Weights):
+                    self.require_clean(truth)
+                    assert not is_held and bool(answer.recited) == truth.recites
+                elif kept.commit.newest and kept.commit.final and not self.removed:
+                    assert is_held, answer
+                    self.seen["held for an ancestor"] += not kept.commit.recitals
+
+    def let_out(self, folder, kept, is_merged):
+        truth, card = self.truth_of(kept), read_provenance(folder)
+        self.require_clean(truth)
+        assert bool(card.recited) == truth.recites
+        assert UNNAMED in card.teachers or card.teachers >= truth.teachers
+        self.by_weights[weights_digest(folder)] = truth
+        self.outs.append(Out(folder, str(folder) if is_merged else kept.job.model.name))
+
+    # What the operator and the offices do.
+
+    def jobs(self):
+        return all_jobs(self.cluster.shared)
+
+    def any_job(self):
+        kept = self.draw.choice([jobs := self.jobs(), jobs[-1:]][self.draw.random() < 0.7])
+        return kept, job_number(kept.commit.job)
+
+    def new_folder(self):
+        return Path(f"model-{next(self.numbers)}").resolve()
+
+    def invite(self):
+        name = f"office-{len(self.cluster.roster.read().members) - 1}"
+        self.cluster.invite_client(name, Path(f"{name}.invite"))
+
+    @contextmanager
+    def perhaps_cut_short(self):
+        left = [self.draw.randrange(8) if self.draw.random() < 0.2 else -1]
+
+        def counted(write):
+            def unless_cut(*arguments):
+                if not left[0]:
+                    raise CutShort
+                left[0] -= 1
+                return write(*arguments)
+
+            return unless_cut
+
+        writes = {name: counted(getattr(SqliteRegistry, name)) for name in ("put", "swap")}
+        with patch.multiple(SqliteRegistry, **writes):
+            yield
+
+    def submit(self):
+        out = self.draw.choice([self.outs, self.outs[-2:]][self.draw.random() < 0.7])
+        start = None if out.base == str(out.folder) else str(out.folder)
+        job, offices = Job(Model(out.base, lora_rank=2, start_from=start)), self.offices()
+        if self.draw.random() < 0.5:
+            job = replace(job, clients=Clients(only=tuple(self.draw.sample(offices, 2))))
+        job, base = model_check.check_new_job(job)
+        with self.perhaps_cut_short():
+            control.submit(CLUSTER, job, base)
+        self.require_clean(self.start_of(job))
+
+    def offices(self):
+        return sorted(self.cluster.roster.read().clients)
+
+    def export(self):
+        (kept, number), is_merged = self.any_job(), self.draw.random() < 0.3
+        out = self.new_folder()
+        checkpoints.export_checkpoint(CLUSTER, out, "last", is_merged, job=number)
+        self.let_out(out, kept, is_merged)
+
+    def fetch(self):
+        (kept, number), out = self.any_job(), self.new_folder()
+        office = self.draw.choice(self.offices())
+        if isinstance(weights := self.ask_weights(kept, office), m.Refused):
+            raise UserError(weights)
+        job = kept.job.for_client(office)
+        settings = SimpleNamespace(job=job, id=kept.commit.job, model=kept.commit.model)
+        with patch.multiple(
+            fetch,
+            office_options=lambda _: SimpleNamespace(cores=1, model=None, folder=Path(office)),
+            ask_settings=AsyncMock(return_value=settings),
+            ask_weights=AsyncMock(return_value=weights),
+            base_model=Mock(return_value=Path(job.model.name)),
+        ):
+            is_merged = self.draw.random() < 0.3
+            fetch.run(SimpleNamespace(job=number, out=out, merged=is_merged))
+        self.let_out(out, kept, is_merged)
+
+    def lose_card(self):
+        """Only of an export. Nothing tells an office's copy with no card from a stranger's."""
+        out = self.outs[-1]
+        if (card := read_provenance(out.folder)) and card.taught is not None:
+            bare = shutil.ignore_patterns(PROVENANCE_FILE, "README.md")
+            copy = shutil.copytree(out.folder, self.new_folder(), ignore=bare)
+            self.outs.append(Out(copy, str(copy) if out.base == str(out.folder) else out.base))
+
+    def approve(self):
+        kept, number = self.any_job()
+        control.approve(CLUSTER, number)
+        self.require_clean(self.truth_of(kept))
+        self.approved.add(kept.commit.newest)
+
+    def resume(self):
+        kept, number = self.any_job()
+        with self.perhaps_cut_short():
+            control.resume(CLUSTER, lambda job: replace(job, clients=Clients()), number)
+        self.require_clean(self.truth_of(kept))
+
+    def remove(self):
+        office, no_retrain = self.draw.choice(self.offices()), self.draw.random() < 0.3
+        self.invite()  # as which it may come back
+        before, arguments = self.jobs()[-1], {"name": office, "no_retrain": no_retrain}
+        with suppress(CutShort), self.perhaps_cut_short():
+            remove.run(SimpleNamespace(cluster=CLUSTER, **arguments))
+        remove.run(SimpleNamespace(cluster=CLUSTER, **arguments))
+        self.removed.add(office)
+        findings = removal.withdraw(CLUSTER, office)
+        named = {each.kept.commit.job for each in findings.jobs}
+        assert named >= {x.commit.job for x in self.jobs() if office in self.truth_of(x).teachers}
+        for out in self.outs:
+            card = read_provenance(out.folder)
+            if card and card.taught and office in card.teachers:
+                assert str(out.folder) in {each.folder for each in findings.exports}
+        if (last := self.jobs()[-1]).commit.job != before.commit.job:
+            self.require_clean(self.start_of(last.job))
+            self.seen["retrained"] += 1
+
+    def take_snapshot(self):
+        self.snapshot = self.cluster.shared.scan("")
+
+    def restore(self):
+        shared = self.cluster.shared
+        for key in shared.scan(""):
+            shared.delete(key)
+        for key, entry in self.draw.choice([self.snapshot, {}]).items():
+            shared.put(key, entry.value)
+        try:
+            recover(Cluster.open(CLUSTER), [SERVER])
+        except UserError as error:
+            raise AssertionError from error
