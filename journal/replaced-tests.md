@@ -478,3 +478,15 @@ After that reading, test_salvage's first limit, of 60 s on seed 0, came back as 
 | test_changing_folders: `a_save_beside_a_new_excluded_file_spends_no_reread`, an expected failure | Now `withdrawals_use_up_no_rereads`: four such saves, with room for two rereads, leave room to add text |
 | test_changing_folders: the moves in one tick | They no longer stop the clocks or sleep, since no clock is read |
 | test_exclusions: `a_file_that_is_shortened_stays` | Now `what_only_an_excluded_backup_still_has_is_withdrawn`, which asserts the opposite of the removed words |
+
+## The operator's commands that no server confirms
+
+Each awaits its independent check.
+
+| test | what changed | why |
+|---|---|---|
+| test_former_registry: an old etcd that was down | The expected failure has become four cases. Three pass, and the one in which nobody tells the server is still expected to fail | The old one gave the server no way to learn of the move |
+| test_whose_cluster: a copy with the same path and host name | It passes, for three commands. Its server has now run once, and the wait is patched to 0 | A cluster whose servers never ran has nobody to confirm |
+| test_removal: with no server up | `remove` must exit 2, where it had to exit 0. All that it must have done is the same | No server has confirmed it |
+| test_ancestry: an heir's heir | The expected failure is deleted, for test_chains | It asked for a setting that the hold no longer uses |
+| test_export: the heir of a model that recites | It asks `awaits_approval`, not the setting | The same |

@@ -6,8 +6,10 @@
 
 **Fix.** The move first marks the old registry's owner as left. Servers refuse a registry with another owner, and so do commands from other copies of the folder. A `recover` into it takes it back, which also covers the same etcd by another way in.
 
-**Still open:** an old etcd that was down during the move, and comes back. The next thing to try is that the new tier vouches for no server whose invite is from before the move.
+**An old etcd that is down** cannot be marked. The move then has the root key sign off every server's invite, and keeps each one's place in the roster under a serial that no invite has. To revoke them would have let the first new server save alone. It tells the servers that are up. A server that starts asks the others first, now on the path that is open to an ended invite: they had refused it without telling it. And offices carry the word too. Invites that only the new registry knows are spared, or a second folder that follows the move would shut the tier out.
 
-**Test.** `test_no_server_or_command_uses_the_registry_that_a_move_has_left`, and the expected failure after it.
+**No cure:** old servers and offices that meet only each other, on the old etcd, have the same evidence as after a power cut.
 
-**Cost.** One write.
+**Test.** `test_no_server_or_command_uses_the_registry_that_a_move_has_left`, and the two after it.
+
+**Cost.** One write. If the old etcd is down, a server that still runs exits once it hears, so give `recover` its folder.

@@ -6,8 +6,8 @@
 
 **Fix.** When an office's text changes, its finding is copied under a name that no office can count for. A step back files later findings under the checkpoint that it goes to.
 
-**Still open:** the second heir. The finding should go into the new job's commit record, and the note of an export, in place of the setting.
+An heir's hold is no longer a setting, which a `resume` could also lift, but part of its lineage: `model.start_recited`. That only grows, goes on the card of each export and fetch, and into the cluster's note of an export, by which a copy with no card is known. `submit` also looks at what that checkpoint has been found to recite since. The commit record was the other place for it, but a job's keys lie in every checkpoint, and so outlive any recovery. Release 0.5.0 cannot read the key, so such a `submit` waits for `upgrade --finish`.
 
-**Tests.** `tests/protocol/test_lasting_facts.py`, and the expected failure in `tests/operator/test_ancestry.py`.
+**Tests.** `tests/protocol/test_lasting_facts.py`, and `tests/operator/test_chains.py`, which draws chains of jobs against an oracle that knows each model by its weights. It has adapters, merged and fetched models, lost cards, pilots, removals, holds, restores and commands that are cut short, but no upgrades.
 
 **Cost.** After any reread, even one that only adds text or vouches, a finding needs `approve`.

@@ -8,6 +8,7 @@
 
 **Still open,** with an expected failure: etcd's own machines, if their clocks differ by more than the time between two commands that have a loss of the registry between them. No record is left that could order those.
 A rule with no clock was built: each record listed its commands, and one that only the live registry had outranked those that it had lost. But a second restore can bring back an older command in just that way. Of 1,500 simulated seeds it broke 3 with clocks that agree, where today's rule breaks none, and 1 with clocks an hour apart.
+Such a `stop` is no longer confirmed, though. A server that is up reports the orders that it has seen, and the `stop` is numbered above those. With none up, it [exits 2](fresh-copy-on-a-clone.md), on etcd too. What is left is a server that was itself down during the lost `resume`.
 
 **Cost.** Two more requests to etcd for each command.
 

@@ -21,9 +21,9 @@ from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import fingerprint, has_digest
 from splitlap.learning.start import with_start
 from splitlap.learning.tokenizer import PLAIN_TEMPLATE, ModelTokenizer
+from splitlap.protocol.lifecycle.state import Commit
 from splitlap.records.document import Chat, Message
 from splitlap.records.tokenising import NO_LOSS, Tokeniser
-from splitlap.protocol.lifecycle.state import Commit
 from splitlap.server.model_check import check_new_job
 
 CHATML = (

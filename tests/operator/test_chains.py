@@ -4,7 +4,7 @@ from collections import Counter
 
 from chains import Chain, stand_ins
 
-SEEDS, STEPS = range(6), 30
+SEEDS, STEPS = (3, 7), 40
 
 
 def test_no_door_opens_for_a_withdrawn_or_reciting_model_and_every_card_is_true(

@@ -1,8 +1,10 @@
 """A recovery that moves the cluster takes the registry that it leaves as evidence."""
 
-from contextlib import suppress
+import asyncio
+import shutil
+from contextlib import closing, suppress
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -18,9 +20,14 @@ from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.recovery import recover
 from splitlap.protocol.lifecycle.recovery import NoServerHas, plan_recovery
 from splitlap.protocol.lifecycle.state import Commit
+from splitlap.server import peers
+from splitlap.server.enrol import open_server, serve
+from splitlap.server.revocations import ask_peers
+from splitlap.server.watch import Watch
 from splitlap.storage import etcd_gateway
 from splitlap.storage.commit import OWNER_KEY
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
+from splitlap.wire.sockets import split_address
 
 CLUSTER, NEW = Path("cluster"), RegistrySettings(path="new.sqlite")
 
@@ -69,14 +76,60 @@ def test_no_server_or_command_uses_the_registry_that_a_move_has_left(cluster):  
     assert recovered(S0) == (first,) and look(S1).commit.checkpoints == (first,)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing has marked it")
-def test_nor_one_that_was_down_during_the_move(cluster, monkeypatch):  # noqa: F811
+def moved_while_down(folder=CLUSTER):
+    new = RegistrySettings(path=str(Path("new.sqlite").resolve()))
+    with patch.object(Cluster, "former_registry", side_effect=RegistryUnavailable("down")):
+        recover(there := Cluster.open(folder, new), [S0])
+    there.keep_settings()
+    return there
+
+
+def while_serving(server, call):
+    async def hear(channel):
+        server.take_revocations((await channel.receive(peers.DECODER)).all_revocations)
+
+    async def serving():
+        with closing(await serve(server, *split_address(server.address), hear, lambda _: 60)):
+            await asyncio.to_thread(call)
+
+    server.roster.read()
+    asyncio.run(serving())
+
+
+@pytest.mark.parametrize(
+    "told_by",
+    [
+        "a server that has moved",
+        "an office",
+        "the move",
+        pytest.param("nobody", marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)),
+    ],
+)
+def test_nor_one_that_was_down_during_the_move(cluster, told_by):  # noqa: F811
     commit(cluster, write(S0, 1)), look(S0)
-    with monkeypatch.context() as down:
-        down.setattr(Cluster, "former_registry", Mock(side_effect=RegistryUnavailable("down")))
-        moved(S0)
-    with pytest.raises(RegistryUnavailable):
-        look(S1)
+    left = open_server(Path("s1.invite"))
+    if told_by == "the move":
+        while_serving(left, moved_while_down)
+    else:
+        there = moved_while_down()
+        there.invite_server("s0", there.roster.read().servers["s0"], Path("s0.invite"))
+        new = look(S0)
+        assert new.roster.servers.keys() == {"s0", "s1"}
+    if told_by == "a server that has moved":
+        while_serving(new.server, lambda: asyncio.run(ask_peers(left, S1)))
+    if told_by == "an office":  # which keeps what any server tells it
+        left.take_revocations(new.roster.revocations)
+    with pytest.raises(UserError, match="new invite"):
+        Watch(left, S1)
+
+
+def test_a_second_folder_that_follows_such_a_move_ends_no_new_invite(cluster):  # noqa: F811
+    commit(cluster, write(S0, 1)), look(S0)
+    shutil.copytree(CLUSTER, "second")
+    moved_while_down().invite_server("s0", reserved_address(), Path("s0.invite"))
+    look(S0)
+    moved_while_down(Path("second"))
+    assert look(S0).commit.newest.number == 1
 
 
 @pytest.mark.parametrize("known_to", ["the registry", "a waiting server"])

@@ -188,12 +188,18 @@ def test_at_the_same_path_on_another_machine_it_takes_none_until_a_server_runs_t
     assert main(["stop", "first"]) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its servers may only be down")
-def test_a_copy_with_the_first_ones_path_and_host_name_takes_no_command():
-    copied_cluster()
-    Path("first").rename("on-the-real-machine")
-    Path("copy").rename("first")
-    assert main(["stop", "first"]) == 2
+@pytest.mark.parametrize("command", ["stop first", "revoke first office", "remove first office"])
+def test_a_copy_with_the_first_ones_path_and_host_name_confirms_no_command(
+    command, monkeypatch, capsys
+):
+    monkeypatch.setattr("splitlap.operator.cluster.RESTART_SECONDS", 0)
+    monkeypatch.setattr("splitlap.operator.cluster.ALIVE_SECONDS", 0)
+    copied_cluster()  # and nothing tells `first` from such a copy
+    (server := open_server(Path("server.invite"))).note_start()
+    server.sightings.write()
+    assert main(command.split()) == 2 and "no server has confirmed" in capsys.readouterr().err
+    server.registry.hold("alive/server", "it", 600)
+    assert main(command.split()) == 0
 
 
 def copy_a_lease():

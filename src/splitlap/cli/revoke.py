@@ -37,5 +37,7 @@ def run(arguments: argparse.Namespace) -> int:
             "invite, with which it could change the roster and the job. Shut that out as "
             "docs/security.md says, and run this again. If the invite is destroyed, add --erased."
         )
+    if cluster.settings.path:  # which a clone has too. A revocation outlives any restore
+        cluster.require_confirmed()
     print(f"Revoked {arguments.name!r}. The servers end its connections within seconds.")
     return 0

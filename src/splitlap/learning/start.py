@@ -104,7 +104,9 @@ def inheriting(job: Job, teachers: set[str], recited: int) -> Job:
     """Adds to a job's lineage, which only grows. What an ancestor recites, its heirs may too."""
     model = job.model
     if not teachers <= inherited(job):
-        model = replace(model, start_offices=tuple(sorted({*teachers, *(model.start_offices or ())})))
+        model = replace(
+            model, start_offices=tuple(sorted({*teachers, *(model.start_offices or ())}))
+        )
     if recited > (model.start_recited or 0):
         _log.warning(RECITING_START)
         model = replace(model, start_recited=recited)

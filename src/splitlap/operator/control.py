@@ -60,6 +60,13 @@ def request_stop(folder: Path, job: int | None = None) -> None:
         _order(cluster, Stop())
 
 
+def confirm(folder: Path) -> None:
+    """Raises `UserError` unless a server reads what this folder has stored. A run needs none."""
+    if not is_run(folder):
+        with open_cluster(folder) as cluster:
+            cluster.require_confirmed()
+
+
 def _order(cluster: Cluster, order: Order, registry: JobRegistry | None = None) -> Commit:
     return give(cluster.folder, registry or cluster.registry, cluster.roster, order)
 

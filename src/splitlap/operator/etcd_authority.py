@@ -157,7 +157,8 @@ class EtcdAuthority:
 
     def ends_earlier_invites(self, cluster: Cluster, server: str) -> bool:
         """Whether the list has the certificate of each invite that this server had before."""
-        earlier = {each.serial for each in cluster.roster.read().members[server].revocations}
+        member = cluster.roster.read().members[server]
+        earlier = member.invites - {member.serial}
         numbered = earlier & {invite for invite, _ in self._invites(cluster)}
         others = {*_given_to(cluster, server)} & self._revoked() - {*map(_number_for, numbered)}
         return len(others) >= len(earlier - numbered)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.job import job_number
 from splitlap.operator.checkpoints import fetch_copy
-from splitlap.operator.cluster import Cluster, reaching_registry, writing
+from splitlap.operator.cluster import RESTART_SECONDS, Cluster, reaching_registry, writing
 from splitlap.operator.folders import Folders
 from splitlap.operator.lineage import Submitted, note_job, noted_jobs
 from splitlap.operator.opening import open_cluster, require_current
@@ -46,7 +46,6 @@ from splitlap.storage.rollout import read_rollout
 from splitlap.storage.roster import Roster
 
 BACKUP_TRIES = 5
-RESTART_SECONDS = 30.0  # that servers may need after a `submit` or a recovery
 INCOMING = (
     ".incoming"  # in a backup: a copy that its record does not list would pass for the newest
 )
@@ -187,6 +186,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
     with reaching_registry():
         _require_no_strangers(cluster, folders)
         cluster.require_own_registry(may_return=True)
+        invited_since = cluster.invited_since_move() if cluster.is_moving else set()
         for copy in folders.copies.values():
             cluster.roster.remember(copy.members.values())
         former = _former_evidence(cluster, folders, number) if cluster.is_moving else None
@@ -208,13 +208,15 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
                 f"{copy_paths(lack.commits)} to the same place in a server's folder, and run this "
                 "again."
             ) from None
-        if former:  # first, since the new one may be the same, by another way in
-            _leave_former(cluster)
+        # First, since the new one may be the same, by another way in.
+        is_marked = former is not None and _leave_former(cluster)
         cluster.require_own_registry(claim=True, may_return=True)
         cluster.refresh()
         restore_rollout(shared, evidence, folders.copies.values())
         restore_declines(shared, plan.current.commit.job, evidence)
         rebuild(shared, evidence, revision, plan)
+        if cluster.is_moving and not is_marked:  # it may come back, and they lead to it
+            cluster.end_servers_invites(but=invited_since)
     commit = plan.current.commit
     _name_forgotten_offices(
         cluster, (folders.files(commit.newest) if commit.newest else None) or {}
@@ -242,12 +244,14 @@ def _former_evidence(cluster: Cluster, folders: Folders, number: int | None) -> 
         return None
 
 
-def _leave_former(cluster: Cluster) -> None:
+def _leave_former(cluster: Cluster) -> bool:
     """Or a server that starts with its old invite would train on there, with a job of its own."""
     try:
         cluster.former_registry().put(keys.OWNER_KEY, keys.left_by(cluster.id))
     except RegistryUnavailable as error:
         _log.warning("The old registry takes no writes (%s). Stop it for good.", error)
+        return False
+    return True
 
 
 def _name_forgotten_offices(cluster: Cluster, files: Mapping[str, bytes]) -> None:

@@ -254,8 +254,10 @@ async def ask_known(address: str, credentials: Credentials, endpoints: bool) -> 
     return told if isinstance(told, TellKnown) else TellKnown([], ())
 
 
-async def all_miss_mark(servers: Mapping[str, str], credentials: Credentials, mark: str) -> bool:
-    """Tells whether some can read their registry, and none finds that lease in it."""
+async def any_sees_mark(
+    servers: Mapping[str, str], credentials: Credentials, mark: str
+) -> bool | None:
+    """Tells whether one finds that lease in its registry, or None if none can look."""
     missed: set[str] = set()
 
     async def sees(name: str, address: str) -> bool:
@@ -267,7 +269,9 @@ async def all_miss_mark(servers: Mapping[str, str], credentials: Credentials, ma
             missed.add(name)
         return bool(told.sees_mark)
 
-    return not await _first_that(sees, servers) and bool(missed)
+    if await _first_that(sees, servers):
+        return True
+    return False if missed else None
 
 
 def believed_endpoints(

@@ -7,7 +7,7 @@ it believes any etcd, which may be a revoked machine's.
 
 import asyncio
 from collections.abc import Iterable
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -19,9 +19,11 @@ from splitlap.storage.files import encode_sealed, read_sealed, write_file
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import read_copy
 from splitlap.storage.roster import RosterView
-from splitlap.wire.revocation import Revocation
+from splitlap.wire.channel import ChannelClosed
+from splitlap.wire.revocation import SERVERS_BYTES, SERVERS_PATH, Revocation, Servers
 
 FILE = "revocations.json"
+_SERVERS = msgspec.msgpack.Decoder(Servers)
 
 
 class _Kept(msgspec.Struct):
@@ -57,10 +59,13 @@ async def ask_peers(server: ServerIdentity, folder: Path) -> None:
     """For a server that starts. Those that are down or silent tell it later."""
 
     async def ask(address: str) -> None:
-        question, seconds = peers.AskKnown(endpoints=False), peers.PROBE_SECONDS
-        told = await peers.ask(address, server.credentials, question, seconds, peers.KNOWN_PATH)
-        if isinstance(told, peers.TellKnown):
-            server.take_revocations(told.all_revocations)
+        with suppress(ChannelClosed, TimeoutError):
+            async with asyncio.timeout(peers.PROBE_SECONDS):
+                # On the one path that is open to an invite which has ended, as its own may have.
+                link = await peers.reach(address, "", server.credentials, SERVERS_PATH)
+                with closing(link):
+                    link.limit = SERVERS_BYTES
+                    server.take_revocations((await link.receive(_SERVERS)).revocations)
 
     known = await asyncio.to_thread(_addresses, server, folder)
     await asyncio.gather(*map(ask, {*known} - {server.address}))

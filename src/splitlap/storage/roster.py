@@ -24,6 +24,7 @@ from splitlap.wire.revocation import Revocation
 # Rewritten after each change, so that a reader can tell with one small read that nothing changed.
 _CHANGES = "roster/changes"
 _FOLDERS = {"client": "roster/clients/", "server": "roster/servers/"}
+UNISSUED = "unissued-"  # begins a serial that no invite has, which keeps a server's place
 _WRITERS = 16  # a write to etcd is mostly waiting
 _RESCAN_SECONDS = 30  # in case a writer died between its change and the marker
 
@@ -51,6 +52,12 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     @property
     def is_signed_off(self) -> bool:
         return any(each.serial == self.serial for each in self.revocations)
+
+    @property
+    def invites(self) -> set[str]:
+        """The serials of all that this name was given."""
+        serials = self.serial, *(each.serial for each in self.revocations)
+        return {each for each in serials if not each.startswith(UNISSUED)}
 
 
 def _merged(known: Member | None, other: Member | None) -> Member | None:

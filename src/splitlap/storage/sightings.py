@@ -34,6 +34,10 @@ def read_sightings(registry: Registry) -> dict[str, Sighting]:
     return {key.removeprefix(_FOLDER): _decode(entry.value) for key, entry in entries}
 
 
+def has_run(registry: Registry, server: str) -> bool:
+    return registry.get(_FOLDER + server) is not None
+
+
 def live_clocks(registry: Registry) -> dict[str, float]:
     """Reads the time that each server that is up last stamped on itself."""
     names = [key.removeprefix(ALIVE_LEASES) for key in registry.holders(ALIVE_LEASES)]

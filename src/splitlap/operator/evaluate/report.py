@@ -85,7 +85,9 @@ def warnings(result: Evaluation) -> list[str]:
         found.append("The export recites these files' prose, so whoever has it can read some.")
     if result.recited_offices:
         offices = counted(result.recited_offices, "office")
-        found.append(f"A job found that the export, or its ancestor, recites the text of {offices}.")
+        found.append(
+            f"A job found that the export, or its ancestor, recites the text of {offices}."
+        )
     return found
 
 
