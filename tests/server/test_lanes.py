@@ -3,18 +3,19 @@
 import asyncio
 import os
 import threading
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 import torch
 from msgspec.structs import replace
 
-from splitlap.job import Job, Model
+from splitlap.job import Job, Model, Train
 from splitlap.learning.sharing import CoreShares, between_layers
 from splitlap.protocol.shard.pipeline import Outcome
-from splitlap.server import lanes
+from splitlap.server import engine, lanes
 from splitlap.server.lanes import Lane
-from splitlap.server.worker import Done, Item, Task
+from splitlap.server.worker import Done, Item, Sizes, Task
 
 
 @pytest.fixture
@@ -157,6 +158,37 @@ def test_a_pace_from_before_a_long_rest_is_not_held_against_a_server(one_core, m
         monkeypatch.setattr(Lane, "run", lambda *_, done=done: done)
         one_core._run(Task("forward", [Item(b"")]), torch.empty(0))
     assert one_core.seconds_per_micro_batch == 1
+
+
+@pytest.fixture
+def wide(one_core, monkeypatch, tmp_path):
+    """An engine whose lane takes half a second for any pass, as each of a kept graph's two does."""
+    clock = SimpleNamespace(now=1.0)
+
+    def run(_lane, task, _weights):
+        clock.now += 0.5
+        return Done([Outcome(graph="graph" if task.kind == "forward" else None)], seconds=0.5)
+
+    monkeypatch.setattr(Lane, "run", run)
+    monkeypatch.setattr(lanes, "peak_kib", lambda: 0)
+    monkeypatch.setattr(engine, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(one_core, "_load", Mock())
+    job = Job(Model("wide"), train=Train(sequence_length=512))
+    asyncio.run(one_core.load(tmp_path, job, sizes := Sizes(job, 2048, "cpu")))
+    return SimpleNamespace(lanes=one_core, sizes=sizes, _pass_weights=0, device="cpu")
+
+
+@pytest.mark.parametrize("kind", ["held out", "target"])
+def test_a_server_that_scores_looks_as_quick_as_one_that_trains(kind, wide):
+    """It looked twice as slow, so one that was 1.5 times as slow lost its offices."""
+    for each in "forward", kind:
+        wide.lanes._run(Task(each, [Item(b"")]), torch.empty(0))
+        assert wide.lanes.seconds_per_micro_batch == pytest.approx(1)
+
+
+def test_a_server_that_sits_out_times_itself_as_its_trips_would(wide):
+    """It found twice their time, and stayed out at 1.7 times the others'."""
+    assert asyncio.run(engine.Engine.seconds_a_micro_batch(wide)) == pytest.approx(1)
 
 
 @pytest.mark.parametrize(

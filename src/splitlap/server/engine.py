@@ -20,7 +20,7 @@ from splitlap.protocol.salvage import salvage_fields
 from splitlap.protocol.shard.admission import Budget
 from splitlap.protocol.shard.kept import Kept
 from splitlap.server.collective import Collective
-from splitlap.server.lanes import SHARE_OF_TRIP, Lanes
+from splitlap.server.lanes import Lanes
 from splitlap.server.member import Member
 from splitlap.server.peers import Begin
 from splitlap.server.remains import Remains
@@ -201,5 +201,5 @@ class Engine:
         began, trips = time.monotonic(), 0.0
         while not trips or time.monotonic() - began < TIMING_SECONDS:
             await asyncio.gather(*(self.lanes.run(task, weights) for _ in range(self.lanes.count)))
-            trips += self.lanes.count * sizes.pass_size * SHARE_OF_TRIP[task.kind]
+            trips += self.lanes.count * sizes.pass_size * self.lanes.share_of_trip(task.kind)
         return (time.monotonic() - began) / trips

@@ -50,7 +50,7 @@ TURNS_TO_SEND = 3  # of the loop: the last pass's results, and then the credit t
 IDLE_TURN_SECONDS = 2e-4  # of the loop, which has then found nothing to do
 # So that a server which fills its pipeline, or scores, does not look slow.
 SHARE_OF_TRIP = {"forward": 0.25, "backward": 0.75, "held out": 0.25, "anchor": 1, "target": 0.25}
-SHARE_WITH_GRAPH = 0.5  # of either pass
+SHARE_WITH_GRAPH = 0.5  # of either pass, since only one of them goes forward
 WARM_UP_KIB = 2**18
 HUNG_FACTOR = 20  # times the longest that such a pass has lately taken
 LONGEST_FADE = 0.9  # with each pass, or one that spanned a pause would excuse every later hang
@@ -221,6 +221,7 @@ class Lanes:
         self._longest: dict[str, float] = {}  # seconds for a micro-batch, by the kind of pass
         self._entering, self._fetching = threading.Lock(), threading.Lock()
         self._in_micro_batches: Callable[[bytes], float] = lambda activation: 1
+        self._keeps_graphs = False
         self._recent_seconds = self._recent_trips = 0.0
         self.seconds_per_micro_batch = self._discounted_at = self._ran_at = 0.0
 
@@ -246,6 +247,7 @@ class Lanes:
             self._base = Unwritten(folder)
             self._choose(folder, sizes)
         self._in_micro_batches = lambda x: sizes.codec.length_of(1, x) / sizes.shape[1]
+        self._keeps_graphs = sizes.keeps_graphs
         if job != self._job:
             await asyncio.wrap_future(self._threads.submit(self._load, folder, job))
 
@@ -285,6 +287,11 @@ class Lanes:
                     limit = FIRST_HUNG_SECONDS if longest is None else HUNG_FACTOR * longest * size
                     if (seconds := count * LOOK_SECONDS) > max(LEAST_HUNG_SECONDS, limit):
                         raise PassHung(f"a {kind} pass has hung for {seconds:.0f} s")
+
+    def share_of_trip(self, kind: str, has_graph: bool = False) -> float:
+        """A pass that is no trip's is measured against the trips that this server usually makes."""
+        is_like_one_with_graph = self._keeps_graphs and kind in ("held out", "target")
+        return SHARE_WITH_GRAPH if has_graph or is_like_one_with_graph else SHARE_OF_TRIP[kind]
 
     def forget_pace(self) -> None:
         with self._counting:
@@ -401,7 +408,7 @@ class Lanes:
         # New memory faults in once, and can make a healthy server's first passes four times slower.
         if lane.peak_kib - peak < WARM_UP_KIB and began > self._discounted_at:
             has_graph = task.items[0].graph or any(each.graph for each in done.outcomes)
-            share = SHARE_WITH_GRAPH if has_graph else SHARE_OF_TRIP[task.kind]
+            share = self.share_of_trip(task.kind, bool(has_graph))
             of_server = 1 if self.apart else min(1, used.seconds / (ran or 1))
             self._note_pace(done.seconds * of_server, size * share)
         return done
