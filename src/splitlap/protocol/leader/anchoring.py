@@ -43,7 +43,7 @@ def passes_a_version(pull: float, batch: int, servers: int) -> float:
     return max(fewest, ANCHORS_A_TRIP * min(pull, batch))
 
 
-def _without(servers: Collection[str], odds: Mapping[str, float]) -> Mapping[str, float]:
+def _without(servers: Collection[str], odds: dict[str, float]) -> dict[str, float]:
     """Leaves those out, unless they are all that there is."""
     return {server: own for server, own in odds.items() if server not in servers} or odds
 
