@@ -5,6 +5,8 @@
    that it could have had.
 3. A lesson may have half of what the office's terms have left, since the others may undo it and it
    would need another. The job's last round may have it all.
+4. An office that has lost a snapshot may have added text that it had taught. Each of its rereads
+   then costs the passes that it has begun.
 
 See journal/bugs/rounds-were-counted-as-passes.md.
 """
@@ -14,6 +16,7 @@ from math import ceil
 from pathlib import Path
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from splitlap.job import MOST_ROUNDS
 from splitlap.protocol.ranges import Ranges
@@ -26,6 +29,7 @@ UNBOUNDED = MOST_ROUNDS * SHORT_LESSON  # passes: no job's lessons can make more
 
 class Spent(Struct, frozen=True):
     by_round: dict[int, int] = {}
+    in_rereads: int = 0
 
 
 class Passes:
@@ -35,10 +39,18 @@ class Passes:
     def __init__(self, job_folder: Path | None = None, unrecorded: int = SHORT_LESSON) -> None:
         """`unrecorded` is the cost under rule 2."""
         self._path, self._unrecorded = job_folder and job_folder / PASSES, unrecorded
-        self._by_round: dict[int, int] = {}
+        self._record = Spent()
         with suppress(OSError, ValueError):
             if self._path:
-                self._by_round = read_sealed(self._path, Spent).by_round
+                self._record = read_sealed(self._path, Spent)
+
+    @property
+    def _by_round(self) -> dict[int, int]:
+        return self._record.by_round
+
+    @property
+    def in_rereads(self) -> int:
+        return self._record.in_rereads
 
     @property
     def spent(self) -> int:
@@ -70,16 +82,20 @@ class Passes:
         """Applies rule 2."""
         rounds = range(1, 1 + MOST_ROUNDS)
         begun = (each for each in rounds if (taken_in & round_numbers(each, MOST_IN_ROUND)).edges)
-        self._keep(dict.fromkeys(begun, self._unrecorded) | self._by_round)
+        self._keep(by_round=dict.fromkeys(begun, self._unrecorded) | self._by_round)
+
+    def note_rereads(self, rereads: int, begun: int) -> None:
+        """Applies rule 4."""
+        self._keep(in_rereads=rereads * begun)
 
     def note_lesson(self, round_: int, passes: int) -> None:
         """Call it before any of that lesson is sent."""
         if passes > self._by_round.get(round_, 0):
-            self._keep(self._by_round | {round_: passes})
+            self._keep(by_round=self._by_round | {round_: passes})
 
-    def _keep(self, by_round: dict[int, int]) -> None:
-        if by_round != self._by_round:
-            self._by_round = by_round
+    def _keep(self, **changes: object) -> None:
+        if (record := replace(self._record, **changes)) != self._record:
+            self._record = record
             with suppress(OSError):  # rule 2 then counts them
                 if self._path:
-                    write_file(self._path, encode_sealed(Spent(by_round)))
+                    write_file(self._path, encode_sealed(record))

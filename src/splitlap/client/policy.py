@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from splitlap.client.passes import UNBOUNDED, Passes
 from splitlap.errors import UserError
 from splitlap.job import Count, Section, job_number
-from splitlap.protocol.ledger import Account
+from splitlap.protocol.ledger import Account, is_round, place
 from splitlap.protocol.messages import Settings
 from splitlap.protocol.rounds import SHORT_LESSON
 from splitlap.protocol.terms import OBJECTIONS, Objection, Terms, has_cover
@@ -80,7 +80,8 @@ def objection_to(settings: Settings, policy: Policy, node: Path) -> Objection | 
         return "cover"
     if asked.model != joined.model and not is_listed:
         return "model"
-    spent = max(joined.rounds, Passes(folder).spent)
+    passes = Passes(folder)
+    spent = max(joined.rounds, passes.spent) + passes.in_rereads
     if policy.max_epochs and asked.epochs > max(policy.max_epochs - spent, joined.epochs):
         return "epochs"
     if policy.require_consent and not (joined.include(asked) or consent.include(asked)):
@@ -113,9 +114,24 @@ def passes_in(folder: Path) -> Passes:
     return Passes(folder, min(SHORT_LESSON, total or SHORT_LESSON))
 
 
-def note_joined(settings: Settings, node: Path) -> bool:
+def note_account(
+    settings: Settings, node: Path, account: Account, passes: Passes, may_have_repeated: bool
+) -> None:
+    """Makes up from the servers' ledger for lost records, so that the terms can be checked again.
+
+    The epochs that the office has begun are those that it had joined for, at least.
+    """
+    if begun := _epochs_begun(account) * settings.job.train.chat_epochs:
+        note_joined(settings, node, begun)
+    passes.note_ledger(account.server_set)
+    if may_have_repeated:
+        passes.note_rereads(len(account.rereads.digests) - account.rereads.parts.digests, begun)
+
+
+def note_joined(settings: Settings, node: Path, most_epochs: int | None = None) -> bool:
     """Records the terms on which the office trains. Returns False if the disk did not take them."""
     path, asked = job_folder(node, settings.id) / JOINED, _terms(settings)
+    asked = replace(asked, epochs=min(asked.epochs, most_epochs or asked.epochs))
     joined = _read_terms(path)
     if not joined.include(asked):
         _unwritten[path] = replace(asked, rounds=joined.rounds)
@@ -159,6 +175,11 @@ def describe_passes(settings: Settings, max_epochs: int | None = None) -> str:
             f"{counted(more, 'more time')}"
         )
     return f"{words}."
+
+
+def _epochs_begun(account: Account) -> int:
+    lasts = (end - 1 for end in account.server_set.edges[1::2] if not is_round(end - 1))
+    return max((place(account.per_epoch, seq)[0] + 1 for seq in lasts), default=0)
 
 
 def _times(passes: int) -> str:
