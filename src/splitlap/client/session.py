@@ -25,7 +25,7 @@ from splitlap.client.learner import Learner
 from splitlap.client.news import Progress, Reread, tell
 from splitlap.client.pacing import pace
 from splitlap.client.parts import LaterParts
-from splitlap.client.policy import note_joined, spare_passes
+from splitlap.client.policy import note_account, note_joined, objection_to, spare_passes
 from splitlap.client.preparation import (
     end_early_reading,
     outdated,
@@ -257,13 +257,17 @@ class Office:
             if self._is_regrouping:
                 self.dialler.keep(channel)
 
+    @property
+    def _may_have_repeated(self) -> bool:
+        manifest = self.learner.snapshot.manifest
+        return manifest.is_blind or bool(manifest.forerunners)
+
     def _offer(self) -> Offer:
         options, manifest = self.dialler.options, self.learner.snapshot.manifest
         passes = self.learner.lessons.passes
         passes.spare = spare_passes(self.settings, options.policy, options.folder)
         passes.last_round = self.settings.job.train.most_rounds
-        may_have_repeated = manifest.is_blind or manifest.forerunners
-        if may_have_repeated and options.policy.max_epochs:  # so it cannot count its passes
+        if self._may_have_repeated and options.policy.max_epochs:  # so it cannot count its passes
             passes.spare = 0
         return Offer(manifest.chats, passes.most_rounds)
 
@@ -345,11 +349,16 @@ class Office:
             self.is_astray = True
             return False
         self._mark = welcome.marks[-1:]
+        options, passes = self.dialler.options, self.learner.lessons.passes
+        note_account(
+            self.settings, options.folder, welcome.account, passes, self._may_have_repeated
+        )
+        if objection_to(self.settings, options.policy, options.folder):
+            return False
         if self._has_new_parts or not self.core.generation:
             self._note_accepted(welcome.generation)
         self.dialler.served()
         snapshot.note_ledger(self.dialler.options.job_folder, welcome.account)
-        self.learner.lessons.passes.note_ledger(welcome.account.server_set)
         self._say(f"Training with {self.dialler.address}.")
         self._tell_progress(welcome.account)
         self.compute.submit(self._compute, [welcome], channel, self.core.session)
