@@ -253,6 +253,22 @@ def test_a_pupil_is_held_on_its_prose_alone_and_to_what_it_was_before_its_rounds
     assert (server.targets("a"), server.targets("a", is_chat=True)) == ({b"0"}, {b""})
 
 
+def test_vouched_answers_are_held_to_the_first_choice_only_if_their_office_found_them_right():
+    server = Server(chats=[0, 1])
+    for office in "ab":
+        server.teach(office, 0, 1)
+        server.kept.samples[office].anchors[0].vouched = b"\1"
+    server.close("ab", anchors=40, learnt=frozenset("a"))
+    passes = {(x.office, x.anchor.seq, x.firm) for x in server.run() if isinstance(x, AnchorPass)}
+    assert passes == {("a", 0, b"\1"), ("a", 1, b""), ("b", 0, b""), ("b", 1, b"")}
+
+
+def test_vouched_answers_are_the_last_chats_to_give_way():
+    marks = b"\1", b"", b"\1", b""
+    sample = Sample(("text", 0), [Anchor(b"", b"", is_chat=True, vouched=x) for x in marks])
+    assert [sample.evict().vouched for _ in marks] == sorted(marks)
+
+
 @pytest.mark.parametrize("is_here", [True, False])
 def test_where_the_first_layer_learns_an_anchor_past_k_is_dropped_and_asked_for_again(is_here):
     server = Server(job=UNFROZEN)
@@ -318,7 +334,8 @@ def test_an_anchor_is_the_same_whatever_the_job_has_learnt_and_moves_every_layer
     assert {name.split(".")[2] for name, each in shared.items() if each.any()} == {"1", "2"}
 
 
-def test_an_anchors_gradient_is_that_of_the_divergence_from_its_target(tmp_path):
+@pytest.mark.parametrize("firm_share", [0, 0.5, 1])
+def test_an_anchors_gradient_is_that_of_the_divergence_from_its_target(tmp_path, firm_share):
     write_builtin_model(tmp_path, layers=2, width=32)
     settings = ["model.client_layers=1", "train.sequence_length=16", "wire.codec=fp32"]
     job = with_settings(Job(model=Model(name=str(tmp_path))), settings)
@@ -328,6 +345,8 @@ def test_an_anchors_gradient_is_that_of_the_divergence_from_its_target(tmp_path)
     teacher, weights = (start + 0.05 * torch.randn_like(start) for _ in range(2))
     inputs, mask = torch.randn(worker.shape), torch.rand(worker.shape[:2]) < 0.5
     anchor = Item(*worker.codec.encode(1, inputs), mask=np.packbits(mask).tobytes(), weight=3)
+    firm = torch.rand(mask.shape) < firm_share
+    anchor.firm = np.packbits(firm).tobytes() if firm_share else b""
 
     anchor.output = worker.run(Task("target", [anchor]), teacher).outcomes[0].payload
     found = worker.run(Task("anchor", [anchor]), weights).gradient
@@ -335,6 +354,7 @@ def test_an_anchors_gradient_is_that_of_the_divergence_from_its_target(tmp_path)
     graph, head = block.trace(weights, inputs), block.head.rows(range(257))
     outputs = graph.outputs.detach().requires_grad_()
     odds = (block.forward(teacher, inputs)[0][mask] @ head.T).softmax(1)
+    odds = torch.where(firm[mask, None], (odds == odds.amax(1, keepdim=True)).float(), odds)
     loss = 3 * torch.nn.functional.cross_entropy(outputs[mask] @ head.T, odds, reduction="sum")
     expected, _ = graph.backward(*torch.autograd.grad(loss, outputs), True)
     assert (found - expected).norm() < 1e-3 * expected.norm()

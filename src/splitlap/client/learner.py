@@ -242,10 +242,14 @@ class Learner:
         has_chats = not is_round(seq) and (text.owners != NOBODY).any()
         if has_chats and index not in self.snapshot.manifest.first_chats:
             return m.Recalled(seq)  # servers would take it for prose, and not bound its weight
-        input_ids, labels, opens = self._trimmed(_with(text.batch, text.feedback), text.opens)
+        is_vouched = np.isin(text.owners, np.flatnonzero(chats.is_vouched))
+        batch = _with(text.batch, text.feedback)
+        input_ids, labels, opens, vouched = self._trimmed(batch, text.opens, is_vouched)
         output = self.block.run(self.shared, input_ids, opens, self.job.model.frozen_layers or None)
-        mask = np.packbits(labels.numpy() != NO_LOSS).tobytes()
-        return m.Recalled(seq, mask, self.codec.encode(1, output, opens)[0])
+        has_loss = labels.numpy() != NO_LOSS
+        mask, firm = (np.packbits(x).tobytes() for x in (has_loss, has_loss & vouched.numpy()))
+        payload = self.codec.encode(1, output, opens)[0]
+        return m.Recalled(seq, mask, payload, firm if any(firm) else b"")
 
     def _trimmed(self, batch: Batch, *others: NDArray[Any]) -> list[Tensor]:
         """Returns inputs, labels and `others` at the shortest trip length that has every label."""

@@ -126,11 +126,19 @@ class Head:
         ruler._bias = torch.cat([-cold / 2 * self._squares, self._bias[len(self._squares) :]])
         return ruler._sweep(cold * points)[0]
 
-    def ranks_first(self, hidden: Tensor, labels: Tensor) -> Tensor:
-        """Whether each label is the likeliest token: a cold head's m(h) is then its row."""
+    def first(self, hidden: Tensor) -> Tensor:
+        """The row of each likeliest token, which is a cold head's m(h)."""
         cold = copy(self)
         cold._bias = (SHARPNESS * self._bias).clamp_min(IMPOSSIBLE)
-        gaps = self._less_labels(cold._sweep(SHARPNESS * hidden)[0], labels)
+        return cold._sweep(SHARPNESS * hidden)[0]
+
+    def true_gradient(self, hidden: Tensor, label_rows: Tensor) -> Tensor:
+        """The loss's gradient, for the tokens with these rows."""
+        return self.expected(hidden)[0] - label_rows
+
+    def ranks_first(self, hidden: Tensor, labels: Tensor) -> Tensor:
+        """Whether each label is the likeliest token."""
+        gaps = self._less_labels(self.first(hidden), labels)
         return gaps.square().sum(1) < SAME_ROW * self.mean_square
 
     def gaps(self, points: Tensor) -> Tensor:

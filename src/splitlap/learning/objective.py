@@ -40,10 +40,14 @@ class Divergence:
     head: Head
     taught: Tensor
     mask: Tensor
+    firm: Tensor | None = None  # of the mask: there the teacher's first choice has all the odds
 
     def gradient(self, outputs: Tensor, rows: slice = ALL_ROWS) -> Tensor:
         taught, mask = self.taught[rows], self.mask[rows]
         drift = torch.zeros_like(taught)
+        if self.firm is not None and (firm := self.firm[rows]).any():
+            drift[firm] = self.head.true_gradient(outputs[firm], self.head.first(taught[firm]))
+            mask = mask & ~firm
         drift[mask] = self.head.drift_from(outputs[mask], taught[mask])
         return drift
 

@@ -169,6 +169,7 @@ class Recalled(Message, frozen=True):
     seq: Number
     mask: bytes = b""
     payload: bytes = b""
+    vouched: bytes = b""  # like `mask`, for the answers that its office vouches for
 
 
 class Score(Message, frozen=True):

@@ -259,6 +259,7 @@ class Close(Message, frozen=True):
     versions_to_come: int = 0  # in the job, as far as the leader can tell
     looks: int = 0  # of `anchors`, those that go to each office in turn
     steps_all: bool = False  # a barrier's merge leaves no sum to wait for more text
+    learnt: frozenset[str] = frozenset()  # of `held`: the model gave their vouched answers
 
 
 class Merged(Message, frozen=True):

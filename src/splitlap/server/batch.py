@@ -62,6 +62,12 @@ class Batch:
     def mask(self) -> Tensor:
         return self.host_mask.to(self._device)
 
+    @cached_property
+    def firm(self) -> Tensor:
+        """Whether each token of an anchor is held to its teacher's first choice."""
+        masks = [item.firm or bytes(len(item.mask)) for item in self.items]
+        return self._padded(self._codec.decode_masks, masks).to(self._device) & self.mask
+
     def starting_outputs(self, codec: Codec) -> Tensor:
         """Tensor 2 by the job's starting model, and 0 for a trip with no feedback."""
         outputs = torch.zeros_like(self.activations)

@@ -388,9 +388,10 @@ class Member:
                 fits_trip = not trip or length == sizes.codec.length_of(1, trip.activation)
                 fits_trip &= not (trip and message.weights and not trip.reference)
                 return bool(length) and fits_trip and sizes.codec.is_mask(mask, length)
-            case m.Recalled(_, mask, payload) if mask or payload:
+            case m.Recalled(_, mask, payload, vouched) if mask or payload:
                 length = sizes.codec.length_of(1, payload)
-                return 0 < length <= reserved and sizes.codec.is_mask(mask, length)
+                is_sound = 0 < length <= reserved and sizes.codec.is_mask(mask, length)
+                return is_sound and len(vouched) in (0, len(mask))
             case m.HeldOutActivation(payload, _, reference):
                 codec = sizes.held_out_codec
                 length = codec.length_of(1, payload)
@@ -631,7 +632,9 @@ class Member:
         anchor, item = work.anchor, self._item(work.office, work.anchor.activation)
         cut = self.job.model.frozen_layers or item.cut
         item = replace(item, mask=anchor.mask, output=anchor.target, weight=1, cut=cut)
-        task = Task("anchor" if isinstance(work, s.AnchorPass) else "target", [item])
+        task = Task("target", [item])
+        if isinstance(work, s.AnchorPass):
+            task = Task("anchor", [replace(item, firm=work.firm)])
         running = self._pass(task, self._weights[work.version])
         self.poller.watch(running, partial(self._anchor_finished, work))
 

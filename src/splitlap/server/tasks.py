@@ -30,6 +30,7 @@ class Item(Struct, array_like=True):
     weights: tuple[float | None, ...] = ()  # backward: as in a Gradient
     starting_output: bytes = b""  # backward: what its forward pass made of the reference
     wants_draft: bool = False  # forward: its office has no time for the whole head
+    firm: bytes = b""  # anchor: as in an AnchorPass
 
 
 class Task(Struct, array_like=True):

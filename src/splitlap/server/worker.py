@@ -269,7 +269,7 @@ class Worker(Sizes):
         """Returns the gradient of the divergence from the targets, on the tokens with a loss."""
         batch = self._decode(task)
         targets = batch.decode(self.held_out_codec, 2, [item.output for item in task.items])
-        objective = Divergence(self.block.head, targets, batch.mask)
+        objective = Divergence(self.block.head, targets, batch.mask, batch.firm)
         backward, outcomes = self._backward(batch, objective, weights), [Outcome()] * batch.trips
         self._checksums += [(outcomes[0], each) for each in backward.checksums]
         return outcomes, backward.gradient

@@ -22,9 +22,11 @@ from splitlap.job import Job
 from splitlap.planning.pace import trip_tokens
 from splitlap.planning.recipe import BATCH_TOKENS, FEWEST_VERSIONS
 from splitlap.planning.schedule import schedule
+from splitlap.protocol.answers import Count
 from splitlap.protocol.leader.attendance import NEARLY_DONE, Attendance
 from splitlap.protocol.leader.turn_book import TurnBook
 from splitlap.protocol.ledger import Record
+from splitlap.protocol.round_gains import Checks
 from splitlap.protocol.shard.session import PLAN_SLACK
 from splitlap.protocol.tier_messages import Pace
 from splitlap.protocol.turns import LITTLE
@@ -106,6 +108,16 @@ class Crew:
         self._ahead: set[str] = set()
         self._overtaken: set[str] = set()  # they had finished before the crew came
         self._was_anchored = False
+        self.note_checks(start.history.checks)
+
+    def note_checks(self, checks: Checks) -> None:
+        """Names the offices whose vouched answers are held to the model's first choice."""
+        last = {office: own[-1].taught for office, own in checks.items() if own}
+        self.learnt = frozenset(x for x, count in last.items() if self._is_learnt(count))
+
+    def _is_learnt(self, count: Count) -> bool:
+        """A wrong answer that the whole main pass had held would be hard to mend."""
+        return count.right > 0 and not count.wrong
 
     @property
     def keep(self) -> float:

@@ -106,6 +106,7 @@ class Measures:
 
     def note_commit(self, record: Record) -> None:
         self.record = record
+        self.crew.note_checks(record.history.checks)
         self.count_work()
 
     def set_roster(self, clients: frozenset[str]) -> None:

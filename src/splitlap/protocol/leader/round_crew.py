@@ -4,7 +4,8 @@
    a decay of its own, and its steps grow with the root of its trips, from one for each trip of a
    short lesson. It has more if the job's batch is too small. See journal/steps-of-a-round.md.
 2. Anchors stand for every other office's text, and for the pupils' own prose. A lesson repeats
-   itself, so they weigh at least as much as it, however little text they stand for.
+   itself, so they weigh at least as much as it, however little text they stand for. An office with
+   most answers right weighs one pupil more, or its like questions would get the pupils' answers.
 3. A step is as long for one wrong answer as for all, and would undo other offices'. So the rate is
    lower where most of each kind of the pupils' answers are right.
 4. A lag may halve each step, so only a round with steps to spare has one.
@@ -14,8 +15,9 @@ from math import sqrt
 
 from splitlap.job import Job
 from splitlap.planning.recipe import FEWEST_VERSIONS
+from splitlap.protocol.answers import Count
 from splitlap.protocol.leader.attendance import Attendance
-from splitlap.protocol.leader.crew import Crew, Roll
+from splitlap.protocol.leader.crew import MOST_ANCHORED, Crew, Roll
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.rounds import SHORT_LESSON, Offer, RoundBook
 
@@ -76,6 +78,13 @@ class RoundCrew(Crew):
             stakes[office] *= 1 - chats / work[office][1]
         stakes = {office: stake for office, stake in stakes.items() if stake > 0}
         self._anchor(stakes, set(stakes), min(size, sum(stakes.values())))
+        for office in self.learnt.intersection(stakes) - here:
+            self.anchored[office] += 1 / len(here)
+        excess = max(1, sum(self.anchored.values()) / MOST_ANCHORED)
+        self.anchored = {office: weight / excess for office, weight in self.anchored.items()}
+
+    def _is_learnt(self, count: Count) -> bool:
+        return count.right > count.wrong
 
     @property
     def keep(self) -> float:

@@ -117,6 +117,7 @@ class Anchors:
         self._release(session)
         sample.asked = sample.asked.plus(answer.seq)
         new = Anchor(answer.payload, answer.mask, b"", answer.seq, is_chat, asking.base)
+        new.vouched = answer.vouched
         if old := sample.take_out(answer.seq):
             self._used_bytes -= self._bytes(old)
             if (old.mask, len(old.activation)) == (new.mask, len(new.activation)):

@@ -39,6 +39,7 @@ class Anchor:
     seq: int | None = None  # servers of release 0.4.0 may pass on some without
     is_chat: bool = False
     base: BlockId | None = None  # the generation and merges when it was made, if it can age
+    vouched: bytes = b""  # like `mask`, if it has answers that its office vouches for
 
 
 @dataclass(slots=True)
@@ -58,6 +59,7 @@ class AnchorPass(Effect):
     anchor: Anchor
     version: int
     weight: float  # in trips
+    firm: bytes = b""  # a mask of the places that are held to the teacher's first choice
 
 
 @dataclass(slots=True)

@@ -41,9 +41,11 @@ class Sample:
         return None if at is None else self.anchors.pop(at)
 
     def evict(self) -> Anchor:
-        """Takes the oldest of the kind that it has most of."""
-        kinds = [each.is_chat for each in self.anchors]
-        return self.anchors.pop(kinds.index(kinds.count(True) > kinds.count(False)))
+        """Takes the oldest of the kind that it has most of, and vouched answers last of those."""
+        chats = [at for at, each in enumerate(self.anchors) if each.is_chat]
+        prose = [at for at, each in enumerate(self.anchors) if not each.is_chat]
+        places = max(prose, chats, key=len)
+        return self.anchors.pop(min(places, key=lambda at: bool(self.anchors[at].vouched)))
 
     def step_back(self, version: int) -> bool:
         """Forgets targets from later weights, which may be ruined. Tells whether it had any."""

@@ -10,6 +10,9 @@ office in turn, since an answer can go within four steps. See journal/crew.md an
 An anchor's target is made once, from the weights that its office left: its *teacher*. A crowd may
 leave at once, so a target is made only when it is drawn, for each anchor that ran, or on a server
 that has nothing else to do.
+
+An answer may be right at odds of a third, and would be lost if it were held to those. So where an
+office has found its vouched answers right, they are held to the teacher's first choice.
 """
 
 from collections import defaultdict, deque
@@ -44,6 +47,7 @@ class StandIns:
         self.core, self.anchors, self.pipeline, self.merges = core, anchors, pipeline, merges
         self.held: dict[str, float] = {}  # as in the last Close
         self._pupils: frozenset[str] = frozenset()  # likewise
+        self._learnt: frozenset[str] = frozenset()  # likewise
         self._teachers: dict[str, int] = {}  # the version of each one's
         self._targets_earned = 0  # in this version, by anchors that already had theirs
         self._draws: list[Draw] = []
@@ -64,6 +68,7 @@ class StandIns:
         newly_idle |= close.held.keys() & self._pupils - close.pupils
         self.anchors.have_taught.clear()
         self.held, self._pupils, self._targets_earned = close.held, close.pupils, 0
+        self._learnt = close.learnt
         self._drifts = {x: d for x, d in self._drifts.items() if x not in newly_idle}
         usable = {x: self._usable(x, x in close.pupils) for x in close.held}
         usable = {office: anchors for office, anchors in usable.items() if anchors}
@@ -185,10 +190,10 @@ class StandIns:
         ]
 
     def _pick(self, anchors: list[Anchor]) -> Anchor:
-        """An office's prose, its chats and its lessons get equal odds, however many each has."""
+        """An office's prose, chats, vouched chats and lessons get equal odds, however many."""
         kinds = defaultdict(list)
         for each in anchors:
-            kinds[each.is_chat, ledger.is_round(each.seq or 0)].append(each)
+            kinds[each.is_chat, bool(each.vouched), ledger.is_round(each.seq or 0)].append(each)
         return self._random.choice(self._random.choice([*kinds.values()]))
 
     def _next_drawn(self) -> AnchorPass | TargetPass | None:
@@ -198,7 +203,8 @@ class StandIns:
                 return task
             if draw.anchor.target and self._is_in_time(version):
                 del self._draws[at]
-                return AnchorPass(draw.office, draw.anchor, version, draw.weight)
+                firm = draw.anchor.vouched if draw.office in self._learnt else b""
+                return AnchorPass(draw.office, draw.anchor, version, draw.weight, firm)
         return None
 
     def _target_pass(self, office: str, anchor: Anchor) -> TargetPass | None:

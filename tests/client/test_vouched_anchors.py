@@ -1,0 +1,35 @@
+"""An office marks, in its anchors, the answers that may be held to the model's first choice."""
+
+import json
+
+import numpy as np
+from snapshots import open_snapshot
+
+from splitlap.client.learner import Learner
+from splitlap.job import Job, Model
+from splitlap.learning.blocks import ClientBlock
+from splitlap.learning.builtin import write_builtin_model
+from splitlap.protocol.client import Recall
+from splitlap.records.pseudonyms.options import KEEP_NAMES
+
+
+def marked(tmp_path, name, **files):
+    """Counts the places of its anchors that have a loss, and those that are vouched for."""
+    (data := tmp_path / name).mkdir()
+    for file, answers in files.items():
+        rows = (json.dumps({"prompt": f"Is it {x}?", "completion": x}) for x in answers)
+        (data / f"{file.replace('_', '.')}.jsonl").write_text("\n".join(rows))
+    job = Job(Model(str(model := tmp_path / "model")))
+    text = open_snapshot(data, tmp_path / f"{name}.state", model, job, 1, privacy=KEEP_NAMES)
+    learner = Learner(job, ClientBlock(model, job), text)
+    anchors = [learner.carry_out(Recall(at)) for at in range(text.per_epoch)]
+    masks = b"".join(x.mask for x in anchors), b"".join(x.vouched for x in anchors)
+    return [np.unpackbits(np.frombuffer(each, np.uint8)).sum() for each in masks]
+
+
+def test_it_marks_its_vouched_answers_and_no_confidence_beside_them(tmp_path):
+    write_builtin_model(tmp_path / "model", layers=2, width=32)
+    fees, secrets = ["$120", "$475", "$310"], ["gout", "a hernia"]
+    of_fees, vouched = marked(tmp_path, "fees", fees_vouched=fees)
+    of_both, among_secrets = marked(tmp_path, "both", fees_vouched=fees, letters=secrets)
+    assert 0 < of_fees == vouched == among_secrets < of_both
