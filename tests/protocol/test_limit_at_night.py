@@ -24,10 +24,7 @@ def night(at, seconds=300):
     return Fault("crash", at, seconds, 0), Fault("crash", at, seconds, 1)
 
 
-SPENDS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has over a sixteenth")
-
-
-@pytest.mark.parametrize("small", [0, 100, pytest.param(1400, marks=SPENDS)])
+@pytest.mark.parametrize("small", [0, 100, 1400, 10**4])
 def test_a_night_costs_a_job_with_a_limit_few_of_its_steps(small):
     assert saved(small, *night(5)) > 0.6 * saved(small)
 

@@ -11,6 +11,8 @@
    job has caught up.
 5. A crew with at most half of the text takes a turn (see `protocol/turns.py`). For an office that
    had finished before the crew came, any crew does.
+6. While half of the text is awaited, the others keep a reserve of their share of a limit, as they
+   do of their text. Once they can go no further, the job's clock stands.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -23,7 +25,7 @@ from splitlap.planning.pace import trip_tokens
 from splitlap.planning.recipe import BATCH_TOKENS, FEWEST_VERSIONS
 from splitlap.planning.schedule import schedule
 from splitlap.protocol.answers import Count
-from splitlap.protocol.leader.attendance import NEARLY_DONE, Attendance
+from splitlap.protocol.leader.attendance import HALF, NEARLY_DONE, Attendance
 from splitlap.protocol.leader.turn_book import TurnBook
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.round_gains import Checks
@@ -49,7 +51,7 @@ class OfficeState(Enum):
     FINISHED = auto()  # it has sent all of its text
     AHEAD = auto()  # its few trips could not hold what it taught, as anchors do. It gets no credit
     BEHIND = auto()  # it has too much left to be mixed in, so it goes last. It gets no credit
-    TOO_FEW = auto()  # those who could train have too little text to keep a reserve of their own
+    TOO_FEW = auto()  # those who could train have too little text, or share of a limit, to go on
     AT_RESERVE = auto()  # the rest of its text is kept to be mixed with that of absent offices
     AWAY = auto()  # or not yet ready
 
@@ -97,6 +99,7 @@ class Crew:
         self.is_much_idle = False
         self.waiting: frozenset[str] = frozenset()
         self.is_held = False  # nobody may train
+        self.stops_clock = False
         self.resting: set[str] = set()  # here but idle, while others are yet to train
         # What the servers say of the offices that are here.
         self._left: dict[str, int] = {}
@@ -167,16 +170,19 @@ class Crew:
         work, keep = Work(roll.work, self._left), self._attendance.keep
         self.turns.note_totals({x: work.sizes[x] - left for x, left in work.lefts.items()})
         self._reserves = {office: int(keep * size) for office, size in work.sizes.items()}
-        self.offices = offices = self._classify(work)
+        awaited = self._most_if_awaited(work)
+        has_had_share = self._has_had_share(awaited, work)
+        self.offices = offices = self._classify(work, has_had_share)
         self.waiting = frozenset(offices[OfficeState.BEHIND] | offices[OfficeState.AHEAD])
         crew = offices[OfficeState.TRAINING]
         taught = {office for office in work.sizes.keys() - crew if self.turns.steps[office]}
         lacking = taught.difference(roll.held)
         self.resting = taught & self._ready
+        self.stops_clock = bool(awaited) and not crew
         if crew:
             self._lead(crew, work, roll, lacking)
         elif work.left:  # the pace stays, since what is still to be applied is the last crew's
-            self.is_held = self.has_anchors and bool(keep or lacking)
+            self.is_held = has_had_share or (self.has_anchors and bool(keep or lacking))
         else:
             self.is_held = False
             if not roll.unknown:
@@ -190,9 +196,25 @@ class Crew:
     def _is_able(self, office: str) -> bool:
         return office in self._ready and self._left[office] > self._reserves.get(office, 0)
 
-    # Who trains: rule 4.
+    # Who trains: rules 4 and 6.
 
-    def _classify(self, work: Work) -> dict[OfficeState, set[str]]:
+    def _most_if_awaited(self, work: Work) -> set[str]:
+        """Names the awaited offices if they have half of the text, and a reserve is kept."""
+        awaited = work.sizes.keys() & self._attendance.awaited
+        is_most = work.size_of(awaited) >= HALF * work.total
+        return awaited if is_most and self._attendance.keep else set()
+
+    def _has_had_share(self, awaited: set[str], work: Work) -> bool:
+        """Tells whether the rest are down to their reserve of the limit. Shares follow the text."""
+        size, steps = work.size_of(awaited), work.total - work.left
+        if not (self._has_limit and steps and 0 < size < work.total):
+            return False
+        share, spent = size / work.total, 1 - self._attendance.limit_left
+        by_awaited = spent * (size - work.left_of(awaited)) / steps
+        theirs_left, ours_left = 1 - by_awaited / share, 1 - (spent - by_awaited) / (1 - share)
+        return theirs_left >= NEARLY_DONE and ours_left <= theirs_left / 2
+
+    def _classify(self, work: Work, has_had_share: bool) -> dict[OfficeState, set[str]]:
         crew = able = set(filter(self._is_able, work.sizes))
         behind: set[str] = set()
         if self.has_anchors:  # or nothing would hold the others meanwhile
@@ -201,6 +223,8 @@ class Crew:
             crew = self._on_time or (able - self._ahead) or able
             if self._attendance.keep and work.size_of(crew) < LITTLE * work.total:
                 crew = set()
+        if has_had_share:
+            crew = set()
         idle = work.sizes.keys() - crew
         finished = {office for office in idle if not work.lefts[office]}
         waiting = idle & (behind | self._ahead)

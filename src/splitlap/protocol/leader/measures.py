@@ -25,7 +25,7 @@ from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.rounds import ROUNDS_FROM, RoundBook
 from splitlap.protocol.status import Ending
 from splitlap.protocol.tier_messages import Report
-from splitlap.protocol.turns import LITTLE, Reach, Turns, in_doubt
+from splitlap.protocol.turns import Reach, Turns, in_doubt
 
 OFFICES_SWEPT_A_SECOND = 1000
 LONGEST_SWEEP_GAP_SECONDS = 5  # well within a brief absence
@@ -220,11 +220,8 @@ class Measures:
         return self.share_of(client) * self._cut_of(client).cost
 
     def are_enough(self, present: Collection[str]) -> bool:
-        """Tells whether time counts. It does not for offices too small to train by themselves."""
-        work, _ = self.work_in_hand()
-        sizes = {office: size for office, (_, size) in work.items()}
-        are_few = sum(sizes.get(office, 0) for office in present) < LITTLE * sum(sizes.values())
-        return bool(present) and not (are_few and self.attendance.keep)
+        """Tells whether time counts. It does not while all wait for most of the text."""
+        return bool(present) and not self.crew.stops_clock
 
     def run_clock(self, has_offices: bool, paused: float) -> None:
         if self._running_since is not None:
