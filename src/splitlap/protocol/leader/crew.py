@@ -12,7 +12,8 @@
 5. A crew with at most half of the text takes a turn (see `protocol/turns.py`). For an office that
    had finished before the crew came, any crew does.
 6. While half of the text is awaited, the others keep a reserve of their share of a limit, as they
-   do of their text. Once they can go no further, the job's clock stands.
+   do of their text, unless one must still make up for a turn that it missed. Once they can go no
+   further, the job's clock stands.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -208,6 +209,8 @@ class Crew:
         """Tells whether the rest are down to their reserve of the limit. Shares follow the text."""
         size, steps = work.size_of(awaited), work.total - work.left
         if not (self._has_limit and steps and 0 < size < work.total):
+            return False
+        if any(self._is_able(x) and self.turns.is_unmended(x) for x in work.sizes):
             return False
         share, spent = size / work.total, 1 - self._attendance.limit_left
         by_awaited = spent * (size - work.left_of(awaited)) / steps

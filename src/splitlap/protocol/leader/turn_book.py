@@ -35,6 +35,10 @@ class TurnBook:
     def has_missed_one(self, office: str) -> bool:
         return self._of(office).last_mended_at > 0
 
+    def is_unmended(self, office: str) -> bool:
+        """Tells whether it has yet to teach enough for a job that ends at its limit."""
+        return self.steps.get(office, 0) < self._of(office).mended_at("limit")
+
     def note_made(self, office: str, steps: int) -> None:
         self._unmixed[office] += steps
         self._last_made_at[office] = self._versions
