@@ -6,13 +6,14 @@ import shutil
 from email.message import EmailMessage
 from importlib import import_module
 
+import docx
 import msgspec
 import pytest
 from snapshots import open_snapshot
 
 from splitlap.records.document import Table, Text
 from splitlap.records.families import digest_of
-from splitlap.records.formats import readers
+from splitlap.records.formats import programs, readers
 from splitlap.records.pseudonyms.cells import Layout
 
 needs_libreoffice = pytest.mark.skipif(not shutil.which("soffice"), reason="needs LibreOffice")
@@ -90,9 +91,34 @@ def test_a_printed_table_with_no_rules_has_cells(tagged, mistakes, form):
 
 
 @needs_libreoffice
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows where its cell ends")
 def test_no_piece_stays_of_what_is_too_wide_for_a_cell_with_no_rules(tagged, mistakes):
     assert not mistakes("A|B|C|D|E|F|G|Account\na|b|c|d|e|f|g|{7302661845}", "unruled.pdf")
+
+
+@needs_libreoffice
+@pytest.mark.parametrize("alignment", [0, 1, 2], ids=["left", "centre", "right"])
+def test_a_wrapped_cell_with_no_rules_is_whole_under_its_heading(
+    tagged, forms, tmp_path, alignment
+):
+    lines = [
+        "Child|Town|Date of birth|Social security number|Fee|Hearing",
+        "Eldest|Leeds|17 September 1911|512-44-9087|50|4 May 2024",
+        "Second|York|22 November 1914|498-21-3376|60|9 June 2024",
+    ]
+    form = "\n".join(
+        ["These are the children of whom we spoke on the telephone last week.", *lines]
+    )
+    document = docx.Document(io.BytesIO(forms.as_word(form, None)))
+    document.paragraphs[0].paragraph_format.space_after = 0
+    for row in document.tables[0].rows:
+        for cell in row.cells:
+            cell.paragraphs[0].alignment = alignment
+    document.save(file := io.BytesIO())
+    content = programs.converted(file.getvalue(), "docx", "pdf")
+    ((_, read),) = readers.read("a.pdf", io.BytesIO(content))
+    assert read.text == form.replace("|", "\t")
+    learnt = forms.learnt("a.pdf", content, tmp_path)
+    assert not re.search("1911|1914|9087|3376", learnt) and learnt.endswith("\t60\t9 June 2024")
 
 
 def test_a_table_in_mail_keeps_its_cells(tagged, forms, mistakes, office):

@@ -128,7 +128,7 @@ def _has_sentences(cell: list[Row]) -> bool:
 
 def _entries(parts: list[list[Row]]) -> Sequence[Sequence[list[Row]]]:
     """Pairs two cells' paragraphs, or else each label of the first with the lines beside it."""
-    paragraphs = list(map(_paragraphs, parts))
+    paragraphs = list(map(paragraphs_in, parts))
     if len(parts) == 2 and len(set(map(len, paragraphs))) == 1:
         return list(zip(*paragraphs, strict=True))
     if len(parts) != 2 or not all(each[-1][-1].text.endswith(":") for each in paragraphs[0]):
@@ -156,7 +156,7 @@ def _is_field(cell: list[Row]) -> bool:
 def _on_one_line(parts: Sequence[list[Row]]) -> Iterator[Word]:
     y = max(word.y for part in parts for word in part[0])
     ends = {line[-1] for part in parts for line in part[:-1]}
-    seams = (pair for part in parts for pair in pairwise(_paragraphs(part)))
+    seams = (pair for part in parts for pair in pairwise(paragraphs_in(part)))
     marks = {a[-1][-1]: parting(_said(a[-1]), _said(b[0])).strip() for a, b in seams}
     for words in ([word for line in part for word in line] for part in parts):
         left = min(word.left for word in words)
@@ -171,7 +171,7 @@ def _on_one_line(parts: Sequence[list[Row]]) -> Iterator[Word]:
             )
 
 
-def _paragraphs(cell: list[Row]) -> list[list[Row]]:
+def paragraphs_in(cell: list[Row]) -> list[list[Row]]:
     """A line has only wrapped if the next word had no room on it, or is in lower case."""
     found = [cell[:1]]
     for above, line in pairwise(cell):
@@ -186,7 +186,7 @@ def _paragraphs(cell: list[Row]) -> list[list[Row]]:
 
 def _are_framed_prose(parts: list[list[Row]]) -> bool:
     """Whether each side has sentences, and all but one has paragraphs of them."""
-    said = [[[x for line in each for x in line] for each in _paragraphs(part)] for part in parts]
+    said = [[[x for line in each for x in line] for each in paragraphs_in(part)] for part in parts]
     closed = [[len(x) > 2 and bool(CLOSED.search(x[-1].text)) for x in side] for side in said]
     return all(map(any, closed)) and sum(any(x[:-1]) for x in closed) >= max(1, len(parts) - 1)
 
@@ -359,16 +359,16 @@ def _straddles(cell: Row, headings: list[Reach]) -> bool:
 def _placed(head: list[Row], *body: list[Row]) -> tuple[list[tuple[list[Row], bool]], bool]:
     """Each row's words by column, and whether any has no heading. Then whether it needs tabs."""
     below = {_reach(piece) for row in body for cell in row for piece in _drawn(cell)}
-    (head,) = _unjoined([head], sorted(set(_bands(below).values())))
+    (head,) = _unjoined([head], sorted(set(bands_of(below).values())))
     headings = list(map(_reach, head))
     body = tuple(_unjoined(body, headings))
     wide = {_reach(cell) for row in body for cell in row if _straddles(cell, headings)}
-    band_of = _bands({_reach(cell) for row in body for cell in row} - wide)
+    band_of = bands_of({_reach(cell) for row in body for cell in row} - wide)
     bands = sorted(set(band_of.values()))
     if len(bands) > 1 and bands[0].right < headings[0].left and bands[1].meets(headings[0]):
         headings = bands[:1] + headings  # the labels at the left have none
     under = _columns(bands, headings)
-    column_of = {cell: under.get(band, band) for cell, band in band_of.items()} | _bands(wide)
+    column_of = {cell: under.get(band, band) for cell, band in band_of.items()} | bands_of(wide)
     column_of |= {heading: heading for heading in headings}
     ruled = {_reach(cell) for row in body for cell in row if cell[0].walls}
     column_of |= {x: y for x in wide & ruled for y in headings if abs(x.left - y.left) < JOINT}
@@ -411,7 +411,7 @@ def _drawn(cell: Row) -> list[Row]:
     return [list(piece) for _, piece in groupby(cell, lambda word: word.order)]
 
 
-def _bands(reaches: set[Reach]) -> dict[Reach, Reach]:
+def bands_of(reaches: set[Reach]) -> dict[Reach, Reach]:
     """For each, the reach of all that overlap it, directly or through others."""
     groups: list[list[Reach]] = []
     ends: list[float] = []
