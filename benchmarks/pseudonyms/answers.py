@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from splitlap.records.document import Chat, Message
+from splitlap.records.pseudonyms.cells import Layout
 from splitlap.records.pseudonyms.detector import Detector
 from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
 
@@ -76,8 +77,10 @@ def taught(pairs: list[list[str]], detector: Detector) -> list[list[str]]:
     office.study(lambda: texts, 4, lambda _: None)
     office.keep_labels(lambda: zip(digests, chats, strict=True), lambda: texts)
     return [
-        office.replace(pair, [[(0, len(text))] for text in pair], digest)
-        for pair, digest in zip(pairs, digests, strict=True)
+        office.replace(
+            [Layout(asked), Layout(said, (), asked)], [[(0, len(asked))], [(0, len(said))]], digest
+        )
+        for (asked, said), digest in zip(pairs, digests, strict=True)
     ]
 
 
