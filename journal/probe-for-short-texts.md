@@ -41,3 +41,17 @@ Most of what is still harmed comes from the rules and not the probe: a heading t
 
 "414 Safe Harbor" stayed, since headings such as "2 Safe Harbor" had been [exempted by their words](bugs/cells-cases-and-clauses-regressed.md). Now the number must be a clause's, of one or two digits, and follow no word such as "at".
 A street of any name also goes before a postcode on the next line, as it did after a comma. No count of the benchmark moved.
+
+## A lone capital
+
+The detector is uncased, so neither it nor the probe sees the plainest sign in "Is the offer fair to Price?". A word that is also a known name now goes if it alone has a capital in mid-sentence, no number follows it, and it has no article anywhere in its document.
+
+| | before | any word that the probe gives 10% | **only known names** |
+|---|---|---|---|
+| `short_texts`, whose misses were read first: missed, of 540 | 45 | 11 | **23** |
+| 20 other names in 8 other sentences: missed, of 160 | 8 | 0 | **0** |
+| 20 lines with a defined term or a label in capitals: harmed | 1 | 5 | **3** |
+| TAB and WNUT: words harmed | 303 and 1,932 | 305 and 1,934 | **303 and 1,931** |
+| 40,091 words of opinions: replaced | 775 | 775 | **775** |
+
+The first form was dropped, since it raised two limits of `errors.json`. The sentences are model-written. A name that opens its sentence, or is in lower case, is missed as before: 54 of 540 in lower case. Tuning the detector's weights was not tried.
