@@ -19,6 +19,10 @@ STUCK_SECONDS = 600.0  # with no document read and no window searched
 LOOK_SECONDS, LONGEST_PAUSE_SECONDS = 5.0, 600.0
 NOT_NOW = "The rest of your text cannot be prepared now, and will be tried again: %s"
 AWAITED = "it is in files that cannot be read ({}). Bring them back, or exclude them."
+UNMOUNTED = (
+    "its folder was a share, and has none of that share's files now. Mount it again, or give "
+    "another folder and --reread."
+)
 
 _log = logging.getLogger(__name__)
 
@@ -110,7 +114,9 @@ class LaterParts:
                 self._newest = snapshot
         except (UserError, RunError) as error:
             return str(error)
-        return AWAITED.format(some(own.awaited())) if (own := self.rest.unfinished) else ""
+        if not (own := self.rest.unfinished):
+            return ""
+        return UNMOUNTED if "." in (awaited := own.awaited()) else AWAITED.format(some(awaited))
 
     def _sleep(self, seconds: float) -> None:
         if self._stopping.wait(seconds):

@@ -46,8 +46,8 @@ from splitlap.records.formats.pdf_columns import Rule, Word
 from splitlap.records.formats.pdf_layout import Page
 from splitlap.records.formats.pdf_marks import Box, Marks, Run
 from splitlap.records.formats.pdf_tables import walled
-from splitlap.records.formats.pdf_unruled import implied_lines
 from splitlap.records.formats.pdf_ticks import ticks
+from splitlap.records.formats.pdf_unruled import implied_lines
 
 LONGEST_TEXT = 2**24  # characters
 MOST_PAGES = 10_000
