@@ -1,3 +1,4 @@
+import os
 import time
 
 import pytest
@@ -7,6 +8,8 @@ from tiny_models import job_for, write_model
 from splitlap.learning import precision
 from splitlap.learning import speed as speed_module
 from splitlap.learning.base import Base
+from splitlap.learning.blocks import ServerBlock
+from splitlap.learning.early_layers import keeping_layers
 from splitlap.learning.kernels import wide
 from splitlap.learning.speed import measure_server, measure_speed
 
@@ -55,6 +58,31 @@ def test_a_server_reports_int8_only_if_an_office_would_get_it_at_every_cut(
         assert bool(measure_server(tmp_path, job, torch.get_num_threads()).int8) == all(each)
         found.add(frozenset(each))
     assert {frozenset([False]), frozenset([True])} <= found
+
+
+def test_a_server_loads_the_layers_that_it_probed_while_it_waited(
+    tmp_path, in_integers, monkeypatch
+):
+    """A slow one missed the job's start, and its join then stopped all the others."""
+    monkeypatch.setattr(precision, "LARGEST_DIVERGENCE", 1)
+    made, lay_out = [], wide.Frozen._lay_out_int8
+    monkeypatch.setattr(wide.Frozen, "_lay_out_int8", lambda *x: made.append(lay_out(*x)))
+    write_model(tmp_path, "llama", num_hidden_layers=6, **in_integers)
+    job, inputs = job_for(tmp_path, precision="auto"), torch.randn(1, 8, 64)
+
+    def load():
+        made.clear()
+        block = ServerBlock(tmp_path, job)
+        return block.forward(torch.full((sum(block._sizes),), 0.01), inputs)[0], len(made)
+
+    afresh, _ = load()
+    with keeping_layers():
+        measure_server(tmp_path, job, torch.get_num_threads())
+        outputs, count = load()
+        assert torch.equal(outputs, afresh) and count == 7  # the last layer's, which no office has
+        os.utime(tmp_path / "model.safetensors", (0, 0))
+        assert load()[1] == 5 * 7
+    assert load()[1] > 5 * 7
 
 
 def test_a_probe_is_not_run_again_until_the_models_files_change(tmp_path, monkeypatch):

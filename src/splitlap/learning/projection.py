@@ -1,5 +1,6 @@
 """A linear layer with an optional LoRA pair, computing what peft's does in less time."""
 
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -72,9 +73,9 @@ class Projection(nn.Module):
         if narrow.whole_lanes(*weight.shape):
             self._narrow = weight.contiguous(), weight.T.contiguous(), self.bias
 
-    def use_wide_kernel(self, dtype: torch.dtype) -> None:
+    def use_wide_kernel(self, lay_out: Callable[[Tensor], wide.Frozen]) -> None:
         """For a frozen weight, which it replaces with one in int16 or int8."""
-        self._wide = wide.Frozen(self._matrix, dtype)
+        self._wide = lay_out(self._matrix)
         del self.weight
 
     def leave_mapped(self, dtype: torch.dtype) -> None:

@@ -21,6 +21,7 @@ from splitlap.activity import advance
 from splitlap.learning import attention
 from splitlap.learning.apart import apart, chats_in, is_by_place, restarted
 from splitlap.learning.base import Base, projections
+from splitlap.learning.early_layers import laid_out
 from splitlap.learning.fusion import fused, fusing
 from splitlap.learning.kernels import narrow, wide
 from splitlap.learning.kernels.buffers import empty
@@ -323,7 +324,7 @@ class Stack:
                 module._buffers[name] = buffer.to(self._device)
             if isinstance(module, Projection):
                 if in_integers:
-                    module.use_wide_kernel(dtype)
+                    module.use_wide_kernel(partial(laid_out, base, original, dtype))
                 elif not trains:
                     module.leave_mapped(self.dtype)
                 elif self._narrow and base.job.model.adapter == "lora":

@@ -19,6 +19,7 @@ from splitlap import activity
 from splitlap.errors import RunError, UserError
 from splitlap.job import UNNAMED, Job, Local, job_number
 from splitlap.job.selection import NOT_INCLUDED, includes
+from splitlap.learning.early_layers import keeping_layers
 from splitlap.learning.model_files import require_unchanged
 from splitlap.learning.threads import executor, on_cores, use_cores
 from splitlap.planning.pace import trip_tokens
@@ -168,14 +169,14 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
             checked = watch.registry, folder, node.model, watch.job
             await on_cores(options.cores, require_checked, *checked)
         log.write("reached", watch.commit.generation, point="model")
-        await node.gathering.run(folder, options.cores, options.device)
-        log.write("reached", watch.commit.generation, point="decision")
-        with activity.doing("layers"):
-            engine = await asyncio.to_thread(
-                Engine, folder, node.model, watch.job, options.device, options.lanes, supplies.start
-            )
-            await engine.load(watch.job)
-            await asyncio.to_thread(require_unchanged, node.model, folder)
+        with keeping_layers():
+            await node.gathering.run(folder, options.cores, options.device)
+            log.write("reached", watch.commit.generation, point="decision")
+            with activity.doing("layers"):
+                given = watch.job, options.device, options.lanes, supplies.start
+                engine = await asyncio.to_thread(Engine, folder, node.model, *given)
+                await engine.load(watch.job)
+                await asyncio.to_thread(require_unchanged, node.model, folder)
         log.write("reached", watch.commit.generation, point="layers")
         gc.freeze()  # a collection would otherwise stop the loop to walk all of torch
         await node.tier.run(engine)
