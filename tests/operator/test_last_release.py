@@ -13,6 +13,7 @@ from test_deployment import Site, whole_status_once
 from wheels import ROOT
 
 from splitlap.lab.notes import write_case_notes
+from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.wire.connect import RELEASE
 
 COMMITS = {"0.4.0": "e79c7379", "0.5.0": "daea5802"}
@@ -92,5 +93,6 @@ def test_the_last_release_trains_beside_this_one_until_the_upgrade_is_finished(
         train(*OFFICES)
         site.run("stop cluster")
         final = site.status_once(lambda status: status.ending)
+        assert load_checkpoint(site.cluster).job.model.cover  # which 0.4.0 did not give it
         assert (final.rollbacks, final.salvages) == (0, 0)
         site.run("audit cluster")

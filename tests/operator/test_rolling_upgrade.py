@@ -20,6 +20,8 @@ from test_deployment import launcher, site, whole_status_once  # noqa: F401
 from wheels import ROOT, build_wheel
 
 from splitlap.cli.main import main
+from splitlap.client import release as client_release
+from splitlap.client.dialler import Dialler
 from splitlap.lab.forkserver import Launch
 from splitlap.protocol.rollout import Progress
 from splitlap.protocol.status import Sighting
@@ -318,11 +320,30 @@ def test_only_an_office_that_ran_a_release_can_fail_it(tmp_path, monkeypatch, re
     assert box.go_back.called == (release == "9.1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the timer cannot tell the two apart")
-@pytest.mark.parametrize("trouble", ["an outage after its first work", "a hang before that"])
-def test_a_release_is_taken_back_for_its_own_fault_and_no_other(tmp_path, trouble):
-    if is_sound := "outage" in trouble:
-        (tmp_path / "release-trial").write_text("9.1 trying")
-        os.utime(tmp_path / "release-trial", (1, 1))
+@pytest.mark.parametrize("outage", ["unreachable", "waiting", "resting", "stopped"])
+def test_a_trial_counts_only_the_time_in_which_the_office_has_work(tmp_path, monkeypatch, outage):
+    monkeypatch.setattr(client_release, "RELEASE", "9.1")
+    dialler = Mock(options=Mock(folder=tmp_path))
+
+    def is_taken_back_after(seconds):
+        with monkeypatch.context() as later:  # as the timer would find it
+            later.setattr(upgrader, "time", Mock(time=lambda: time.time() + seconds))
+            upgrader.step(box := box_on_trial("9.1"), tmp_path, "wheels", "")
+        clock.monotonic.return_value += seconds
+        return box.go_back.called
+
+    clock = Mock(time=time.time, monotonic=Mock(return_value=0))
+    monkeypatch.setattr(client_release, "time", clock)
+    client_release.note_trial(tmp_path, "trying")
+    assert not is_taken_back_after(0.6 * upgrader.TRIAL_SECONDS)
+    Dialler.be(dialler, outage)
+    assert not is_taken_back_after(100 * upgrader.TRIAL_SECONDS)
+    client_release.note_trial(tmp_path, "trying")
+    Dialler.be(dialler, "cannot")
+    assert not is_taken_back_after(0) and is_taken_back_after(0.6 * upgrader.TRIAL_SECONDS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may only have had no work")
+def test_a_release_that_hangs_before_its_first_work_is_taken_back(tmp_path):
     upgrader.step(box := box_on_trial("9.1"), tmp_path, "wheels", "")
-    assert box.go_back.called != is_sound
+    assert box.go_back.called

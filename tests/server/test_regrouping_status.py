@@ -15,6 +15,7 @@ from splitlap.storage.commit import Commit, Kept
 
 def test_a_notice_during_a_regrouping_still_counts_what_is_saved(monkeypatch):
     monkeypatch.setattr(tier, "require_workable", AsyncMock())
+    monkeypatch.setattr(tier, "require_cover", AsyncMock())
     start = Mock(record=Record(number=3, tokens_saved=900), job=Job(Model("any")))
     leader = Mock(
         watch=Mock(job=Job(Model("any")), take_commit=AsyncMock(return_value=Commit())),

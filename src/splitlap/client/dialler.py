@@ -27,7 +27,7 @@ from splitlap.client.hours import Hours
 from splitlap.client.news import Announced, tell
 from splitlap.client.policy import Policy
 from splitlap.client.release import note_release, note_trial, upgrade_advice
-from splitlap.client.state import Kind, State
+from splitlap.client.state import ON_TRIAL, Kind, State
 from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB
 from splitlap.protocol import messages as m
@@ -169,6 +169,8 @@ class Dialler:
 
     def be(self, kind: Kind, reason: str = "") -> None:
         """Each wait says so here."""
+        if kind not in ON_TRIAL:
+            note_trial(self.options.folder, "waiting")
         if self.state != (new := self.state.then(State(kind, reason))):
             self.state = new
             tell(new)
@@ -321,9 +323,9 @@ class Dialler:
                     raise
             except OtherRelease as other:
                 note_release(self.options.folder, other.release)
-                note_trial(self.options.folder, "trying")
                 self.commentary.say(upgrade_advice(other.release), gap=UPGRADE_NEWS_SECONDS)
                 self.be("unreachable", upgrade_advice(other.release))
+                note_trial(self.options.folder, "trying")  # it cannot train with these servers
                 if not self._untried:  # servers upgrade one by one
                     await asyncio.sleep(UPGRADE_SECONDS * random.random())
             except ChannelClosed as closed:

@@ -9,6 +9,8 @@ Kind = Literal[
     "waiting", "teaching", "taught", "set aside", "cannot",
     "ended", "stopped", "diverged", "failed",
 ]  # fmt: skip
+# In any other state it has no work, through no fault of its release.
+ON_TRIAL: tuple[Kind, ...] = ("connecting", "teaching", "set aside", "cannot")
 ON_THE_WAY: tuple[Kind, ...] = ("resting", "preparing", "waiting")  # these mend no failure
 
 

@@ -502,8 +502,8 @@ class Job(Section, frozen=True):
     def fewest_merged(self) -> int:
         """Micro-batches in a step of the shared client block.
 
-        They must hide both a list of rare words and, by `model.cover`, the text itself. A job
-        that release 0.4.0 began has no such key, and under SGD no cover at all.
+        They must hide both a list of rare words and, by `model.cover`, the text itself. Until
+        an upgrade from 0.4.0 has ended a job has no such key, and under SGD no cover at all.
         """
         tokens, cover = self.train.micro_batch * self.train.length, self.model.cover
         for_words = max(HIDING_TRIPS, -(-HIDING_TOKENS * self.model.rank // tokens))

@@ -47,6 +47,8 @@ def continued(saved: Job, new: Job) -> Job:
 def require_resumable(saved: Job, new: Job) -> None:
     """Refuses a change to what the saved weights and the ledger's indices depend on."""
     new = _without_lower_cover(saved, new)
+    if saved.model.cover is msgspec.UNSET:  # it began before the end of an upgrade from 0.4.0
+        saved = replace(saved, model=replace(saved.model, cover=new.model.cover))
     for key in FIXED:
         before, after = attrgetter(key)(saved), attrgetter(key)(new)
         if not is_unset(new, key) and after not in (before, msgspec.UNSET):

@@ -82,8 +82,10 @@ def _is_worth_timing(train: Train, width: int) -> bool:
 def choose_cut(job: Job, facts: Facts) -> Job:
     """Fills in the cut, and the cover that its merges need. A job may ask for more, never less."""
     job = _with_cut(job, facts)
-    if not facts.upgraded:
-        return job
+    return with_cover(job, facts) if facts.upgraded else job
+
+
+def with_cover(job: Job, facts: Facts) -> Job:
     model = job.model
     given = 0 if model.cover is UNSET else model.cover
     needed = cover(facts, model.cut, model.frozen_layers)

@@ -275,6 +275,13 @@ def _room(base: Base, job: Job, speeds: list[Speed]) -> float:
     return total_bytes() / sharing - model - job.server.memory_mib * 2**20
 
 
+def facts_of_shape(base: Base, job: Job) -> Facts:
+    """Those that need no office, and no weight."""
+    learnt = Learnt(base.layouts()[0], job).layout.size // job.model.learning_layers
+    are_alike = len({base.layer_layout(index).shapes for index in range(len(base.layers))}) == 1
+    return Facts(base.width, len(base.layers), learnt // job.model.rank, (), (), are_alike)
+
+
 def gathered_facts(
     base: Base,
     job: Job,
@@ -290,14 +297,10 @@ def gathered_facts(
     """
     by_size, missing = sorted(offices, key=lambda each: each.per_epoch), invited - len(offices)
     likes = (by_size[(2 * each + 1) * len(offices) // (2 * missing)] for each in range(missing))
-    learnt = Learnt(base.layouts()[0], job).layout.size // job.model.learning_layers
-    facts = Facts(
-        base.width,
-        len(base.layers),
-        learnt // job.model.rank,
-        (*offices, *likes),
-        tuple(speeds[index % len(speeds)] for index in range(servers)),
-        len({base.layer_layout(index).shapes for index in range(len(base.layers))}) == 1,
+    facts = replace(
+        facts_of_shape(base, job),
+        offices=(*offices, *likes),
+        servers=tuple(speeds[index % len(speeds)] for index in range(servers)),
         assistant=is_assistant(base.folder),
         delicate=_needs_fine_bits(base, job) if delicate is None else delicate,
         longest_input=longest_input(base.folder),

@@ -1,17 +1,22 @@
-"""The leader stores a job's new pace and rank once its text has grown. The tier then regroups."""
+"""The leader stores the derived keys that a job has outgrown. The tier then regroups."""
 
 import asyncio
 import logging
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from pathlib import Path
 from typing import NoReturn
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import Job, with_rank
+from splitlap.learning.base import Base
+from splitlap.planning.cuts import with_cover
 from splitlap.planning.sizing import RANK, resized
 from splitlap.protocol.ledger import Account
+from splitlap.server.gathering import facts_of_shape
 from splitlap.server.watch import GenerationOver, Watch
 from splitlap.server.worker import require_room
 from splitlap.storage import profiles
@@ -63,3 +68,12 @@ async def require_rank(watch: Watch, job: Job, saved: Job) -> None:
         wider = with_rank(job, saved.model.rank)
         await asyncio.to_thread(profiles.store_resolved, watch.registry, job, wider)
         raise GenerationOver("the job's rank has grown")
+
+
+async def require_cover(watch: Watch, job: Job, saved: Job, base: Path) -> None:
+    """Gives a job that began without one its cover, once every node can follow that."""
+    if watch.server.current.is_set() and UNSET in (job.model.cover, saved.model.cover):
+        facts = await asyncio.to_thread(lambda: facts_of_shape(Base(base, job), job))
+        if (covered := with_cover(job, facts)) != job:
+            await asyncio.to_thread(profiles.store_resolved, watch.registry, job, covered)
+            raise GenerationOver("the job's merges now have their cover")

@@ -35,7 +35,7 @@ from splitlap.server.health import HUNG
 from splitlap.server.member import Member
 from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller, first_of
-from splitlap.server.resizing import require_rank
+from splitlap.server.resizing import require_cover, require_rank
 from splitlap.server.salvaging import (
     AtMerge,
     Salvaged,
@@ -531,6 +531,7 @@ class Tier:
         self._prepared = job, await self._load(job, commit.start, fetch)
         base = self._prepared[1]
         await require_rank(self.watch, job, base.job)
+        await require_cover(self.watch, job, base.job, self._engine.folder)
         record, offers = base.record, self._survives(commit) and self._may_salvage(commit)
         del base
         self._rules.prepared(await self._offer(commit, record) if offers else None)

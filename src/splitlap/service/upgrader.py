@@ -29,7 +29,7 @@ REPORT_FILE = "upgrade-report"
 RELEASE = re.compile(r"[0-9][0-9A-Za-z.+!-]{0,39}")
 REPORT = re.compile(rf"ready|trial|untried|(missing|rejected) {RELEASE.pattern}")
 
-TRIAL_SECONDS = 20 * 60  # from being given work until some is saved
+TRIAL_SECONDS = 20 * 60  # of having work, with none of it saved
 REJECTED_SECONDS = 24 * 3600  # before that release is tried again
 MOST_CRASHES = 1
 RESTART, SKIP, FAILURE = 0, 1, 255  # systemd takes any status from 1 to 254 for a skip
