@@ -54,3 +54,7 @@ No job of the same base is clean then. The merged export's card has the fingerpr
 
 The second office's facts were the risk: the retraining teaches only new text, and the office had taught them once already.
 Ten ways to `export`, `fetch` or `submit` a withdrawn model were refused after the removal, after the retraining and after the recovery, and `resume` and `approve` before the retraining. Between the restore and `recover` all are refused too, though most only because the registry is outdated or no server answers.
+
+## Why withdrawn checkpoints stay on the servers
+
+To delete them was considered, and not built. `export --despite-removal` is promised to give a withdrawn model, and the servers have its only copies. One office's `leave --remove-text` would also destroy every other office's saved work at once, and with it jobs that are withdrawn only because nothing names their teachers.

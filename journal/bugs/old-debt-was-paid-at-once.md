@@ -12,3 +12,16 @@ The same case now goes from 4.135 to 4.170 and ends well. With 0.5.0 on both sid
 **Test.** `test_what_an_earlier_release_left_in_its_mean_never_moves_the_weights` in `tests/server/test_owed_steps.py`.
 
 **Cost.** A lagging job of 0.5.0 loses about 20 versions' worth of steps, once, as it did at each salvage. They were in none of its scores or exports.
+
+## Paying it on loading
+
+That was tried next, since it needs no momentum. Release 0.5.0's own optimizer trained pythia-14m on court opinions in one process, at rank 16, a rate of 0.001 and four sequences of 128 a step. A share of all that it still owed was then added to the weights. The figures are held-out losses, from one run each, and the base model's is 4.260.
+
+| lag | step | none paid | a tenth | three tenths | all |
+|---|---|---|---|---|---|
+| 3 | 40 | **4.124** | 4.129 | 4.147 | 4.301 |
+| 3 | 120 | **4.053** | 4.055 | 4.067 | 4.170 |
+| 1 | 40 | **4.116** | 4.119 | 4.126 | 4.163 |
+| 1 | 120 | **4.043** | 4.045 | 4.050 | 4.076 |
+
+Every payment makes the model worse, and the whole debt can undo all of its gain. Under 0.5.0, later gradients took most of it back as it was paid. So the stored weights are the best model of that checkpoint, for an export too, and the debt stays dropped. To pay it at the old pace would break the bound K.
