@@ -1,8 +1,16 @@
 """No chain of jobs lets out a model that a removed office taught, or that may recite."""
 
 from collections import Counter
+from types import SimpleNamespace
 
-from chains import Chain, stand_ins
+from chains import CLUSTER, Chain, stand_ins
+
+from splitlap.cli import remove
+from splitlap.job import Job, Model
+from splitlap.learning.card import PROVENANCE_FILE
+from splitlap.operator import control
+from splitlap.operator.checkpoints import export_checkpoint
+from splitlap.server.model_check import check_new_job
 
 SEEDS, STEPS = (3, 7), 40
 
@@ -18,3 +26,14 @@ def test_no_door_opens_for_a_withdrawn_or_reciting_model_and_every_card_is_true(
     doors = "submit", "export", "fetch"
     rare = "retrained", "held for an ancestor", "restore", "approve", "resume"
     assert all(seen[each] for each in (*doors, *(f"{x} refused" for x in doors), *rare)), seen
+
+
+def test_a_job_on_a_merged_export_that_has_lost_its_card_is_trained_again(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with stand_ins():
+        (chain := Chain(0)).train()
+        export_checkpoint(CLUSTER, merged := tmp_path / "merged", merged=True)
+        (merged / PROVENANCE_FILE).unlink()
+        control.submit(CLUSTER, *check_new_job(Job(Model(str(merged), lora_rank=2))))
+        remove.run(SimpleNamespace(cluster=CLUSTER, name="office-0", no_retrain=False))
+    assert [x.job.model.name for x in chain.jobs()][1:] == [str(merged), str(tmp_path / "base")]

@@ -19,7 +19,7 @@ from splitlap.learning.start import base_card
 from splitlap.operator import control, holdings
 from splitlap.operator.ancestry import ledger_if_needed
 from splitlap.operator.delivery import given_folder
-from splitlap.operator.lineage import Export, Submitted, noted_exports, noted_jobs
+from splitlap.operator.lineage import Export, Submitted, noted_exports, noted_jobs, notes_of
 from splitlap.operator.opening import commanding, is_run, require_current
 from splitlap.operator.status import read_status
 from splitlap.protocol.removal import among, inherited, own_teachers
@@ -168,6 +168,13 @@ def _clean_start(
         if not among(removed, inherited(each.job, each.commit)):
             return Clean(each.job.model, each.commit.model)
     clean = Clean(Model(last.job.model.name, revision=last.job.model.revision), last.commit.model)
+    made_by = {
+        x.job for x in notes_of(folder, _folder(folder, clean)) if among(removed, x.teachers)
+    }
+    for each in jobs:  # its base is an export of this cluster, which may have lost its card
+        number = job_number(each.commit.job)
+        if number in made_by and number < job_number(last.commit.job):
+            return _clean_start(folder, each, jobs, removed)
     while (facts := _card(folder, clean)) and among(removed, facts.teachers):
         # The base is a merged export that the office taught, so its own job's start is next.
         made_from = facts.fingerprint, facts.settings.get("model.start_digest")
@@ -179,8 +186,11 @@ def _clean_start(
 
 
 def _card(folder: Path, base: Clean) -> Provenance | None:
-    job = Job(base.model)
-    return base_card(job, given_folder(folder, base.fingerprint) or base_folder(job))
+    return base_card(Job(base.model), _folder(folder, base))
+
+
+def _folder(folder: Path, base: Clean) -> Path:
+    return given_folder(folder, base.fingerprint) or base_folder(Job(base.model))
 
 
 def _with_ancestors(last: KeptJob, jobs: Sequence[KeptJob]) -> list[KeptJob]:

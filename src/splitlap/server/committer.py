@@ -47,13 +47,12 @@ LOSS_GAP_SECONDS = 10
 
 def waiting_status(job: Job, commit: Commit, notice: str) -> Status:
     """Builds the status of a job in which no generation can begin."""
-    return Status(
-        mode=job.train.mode,
+    return replace(
+        commit.at_rest(job),
         notice=notice,
         generation=commit.generation,
         rollbacks=commit.rollbacks,
         salvages=commit.salvages,
-        checkpoint=commit.start.number if commit.start else 0,
     )
 
 
@@ -149,6 +148,7 @@ def _save(kept: Kept, job: Job, record: Record, history: History, pinned: Iterab
         model=record.handover(history),
         teachers=frozenset(in_ledger(record)),
         recitals=history.recital_counts,
+        size=(record.saved, record.tokens_saved),
     )
 
 

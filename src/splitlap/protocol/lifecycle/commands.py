@@ -18,7 +18,7 @@ from splitlap.protocol.evaluation import History
 from splitlap.protocol.failover_messages import Offer
 from splitlap.protocol.handover import Handover
 from splitlap.protocol.lifecycle.orders import Orders, merged
-from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict, is_held
+from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict, copy_name, is_held
 from splitlap.protocol.recital import Findings
 from splitlap.protocol.status import Status
 
@@ -108,6 +108,7 @@ class Save(Struct, frozen=True):
     is_salvage: bool = False
     teachers: frozenset[str] = frozenset()  # by its ledger
     recitals: Findings = {}
+    size: tuple[int, int] = (0, 0)  # its saved steps and tokens
 
 
 class Score(Struct, frozen=True):
@@ -296,10 +297,14 @@ def _saved(commit: Commit, save: Save) -> Commit:
     model, spared = save.model or Handover(number), tuple(sorted(save.spared))
     verdict = Verdict(reference, save.best, number, model.number, spared=spared)
     pinned = {*save.pinned, model.number}
+    kept = (*(each for each in older if each.number in pinned), *newer)
+    sizes = commit.sizes | {copy_name(reference): save.size}
+    names = {copy_name(each.reference) for each in kept}
     return replace(
         commit.finding(save.recitals),
         teachers=tuple(sorted(save.teachers.union(commit.teachers or ()))),
-        checkpoints=(*(each for each in older if each.number in pinned), *newer),
+        checkpoints=kept,
+        sizes={name: size for name, size in sizes.items() if name in names},
         verdict=_with_doubt(verdict, model, commit.verdict),
         next_checkpoint=number + 1,
         salvages=commit.salvages + save.is_salvage,

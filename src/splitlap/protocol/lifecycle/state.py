@@ -140,6 +140,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     # These outlast every checkpoint and verdict. `removal.py` reads the first, which only grows.
     teachers: tuple[str, ...] | None = None  # None until a release that keeps them has saved
     recitals: recital.Findings = {}
+    sizes: dict[str, tuple[int, int]] = {}  # the steps and tokens of kept ones, by `copy_name`
 
     @property
     def newest(self) -> Reference | None:
@@ -256,10 +257,16 @@ class Commit(Struct, frozen=True, kw_only=True):
         """Whether a stop has yet to be obeyed."""
         return self.final is None and self.orders.is_stopping
 
+    def at_rest(self, job: Job) -> Status:
+        """What the record alone says of the job, with no checkpoint at hand."""
+        start = self.start
+        steps, tokens = self.sizes.get(copy_name(start), (0, 0)) if start else (0, 0)
+        number = start.number if start else 0
+        return Status(mode=job.train.mode, checkpoint=number, saved=steps, tokens_saved=tokens)
+
     def stopped(self, job: Job) -> "Commit":
         """Ends it where it is, with no leader to give figures."""
-        last = self.start.number if self.start else 0
-        final = Status(mode=job.train.mode, ending="stopped", checkpoint=last)
+        final = replace(self.at_rest(job), ending="stopped")
         commit, notice = self, STILL_IN_DOUBT
         if (verdict := self._verdict) and verdict.is_unscored:
             commit, notice = replace(self, verdict=replace(verdict, is_doubted=True)), UNSCORED
