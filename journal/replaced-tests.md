@@ -490,3 +490,6 @@ Each awaits its independent check.
 | test_removal: with no server up | `remove` must exit 2, where it had to exit 0. All that it must have done is the same | No server has confirmed it |
 | test_ancestry: an heir's heir | The expected failure is deleted, for test_chains | It asked for a setting that the hold no longer uses |
 | test_export: the heir of a model that recites | It asks `awaits_approval`, not the setting | The same |
+| test_open_covers | The expected failure is deleted, for test_late_cover | It asked `continued` for a cover, which needs the model's shape |
+| test_rolling_upgrade: taken back for its own fault | The case of an outage passes, through the client's own notes. That of a hang is still expected to fail | The old one wrote the client's file by hand |
+| test_regrouping_status: nothing is saved | It passes, on a record that the leader's own steps made. The other test's mock leader skips `require_cover` | A record built by hand has no sizes |

@@ -145,7 +145,7 @@ class Chain:
         accounts = checkpoints.load_record(CLUSTER, "last").accounts if commit.newest else {}
         done = Ranges.below(4)
         accounts = accounts | {name: Account(64 * "0", 4, done, done) for name in taught}
-        commit = lead(Open(("server",), commit.model, (1, 1), True, 1, time.time()))
+        commit = lead(Open(("server",), commit.model, (1, 1), mark=1, at=time.time()))
         record = Record(
             number=commit.next_checkpoint, generation=commit.generation, accounts=accounts
         )

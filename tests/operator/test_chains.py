@@ -32,7 +32,7 @@ def test_a_job_on_a_merged_export_that_has_lost_its_card_is_trained_again(tmp_pa
     monkeypatch.chdir(tmp_path)
     with stand_ins():
         (chain := Chain(0)).train()
-        export_checkpoint(CLUSTER, merged := tmp_path / "merged", merged=True)
+        export_checkpoint(CLUSTER, merged := tmp_path / "merged", "last", merged=True)
         (merged / PROVENANCE_FILE).unlink()
         control.submit(CLUSTER, *check_new_job(Job(Model(str(merged), lora_rank=2))))
         remove.run(SimpleNamespace(cluster=CLUSTER, name="office-0", no_retrain=False))
