@@ -1,8 +1,8 @@
 """How long a round's step takes on the main job's tier: the simulator, with phi-1_5's times.
 
-    python -m benchmarks.studies.round_pace 'batch=8,16 pupils=1,40,380' 'step=2.5,0.6'
+    python -m benchmarks.studies.round_pace 'batch=8,16 pupils=1,48' 'step=2.5,0.6'
 
-Each argument is a grid over the fields of `Case`. Passes share their server and cost what they do
+Each argument is a grid over the fields of `Case`. Servers differ, and passes share them, as
 in `benchmarks/paced_tier.py`. It times the middle of the first round, and saves nothing meanwhile.
 """
 
@@ -10,10 +10,10 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
-from typing import Any
+from typing import Any, NamedTuple
 from unittest.mock import patch
 
-from benchmarks.paced_tier import COSTS, JITTER, LANES, SLOWNESS
+from benchmarks.paced_tier import JITTER, LANES, SLOWNESS
 from benchmarks.studies.version_waits import sweep
 from simulator import generation
 from simulator.member import Member
@@ -27,19 +27,22 @@ from splitlap.protocol.shard.pipeline import Pass
 from splitlap.protocol.status import ServerLoad
 
 TENSOR_BYTES = 2**19
+# In trips, as timed on phi-1_5's shape. A backward pass with no graph makes a forward pass too.
+COSTS = {"forward": 0.4, "backward": 0.6, "held out": 0.4, "target": 0.4, "anchor": 0.95}
+FIXED_SHARE = 0.08  # of a whole pass, however short it is
 
 
 @dataclass(frozen=True)
 class Case:
-    offices: int = 100
-    pupils: int = 95
+    offices: int = 64
+    pupils: int = 48
     batch: int = 8
     servers: int = 16
     trip: float = 1.4  # seconds for both passes of a whole micro-batch, on a middling server
     length: float = 1.0  # of a round's trips, as a share of that
-    step: float = 2.5  # seconds
+    step: float = 0.6  # seconds
     max_lag: int = 3  # the job's
-    versions: int = 40  # that are timed, after a fifth as many
+    versions: int = 30  # that are timed, after a fifth as many
     seed: int = 0
 
 
@@ -89,7 +92,7 @@ def paced(case: Case, seconds: Counter[str]) -> type[Member]:
                 kind = task.kind if isinstance(task, Pass) else task.loan.kind
                 graph = task.trips[0].graph if isinstance(task, Pass) else task.graph
                 cost = COSTS[kind] + (COSTS["forward"] if kind == "backward" and not graph else 0)
-                cost *= case.length
+                cost *= FIXED_SHARE + (1 - FIXED_SHARE) * case.length
             else:
                 kind = {"AnchorPass": "anchor", "TargetPass": "target"}.get(type(task).__name__)
                 cost = COSTS[kind := kind or "held out"]
@@ -143,40 +146,60 @@ def scenario_of(case: Case) -> Scenario:
     )
 
 
-def measure(case: Case) -> str:
+class Pace(NamedTuple):
+    """The means of the steps that were timed."""
+
+    seconds: float
+    trips: float
+    anchors: float
+    oldest: int  # trip, in versions from its first forward pass
+    most_lag: int  # of a trip
+    shares: dict[str, float]  # of the tier's cores, by the kind of pass
+
+    def __str__(self) -> str:
+        shares = ", ".join(f"{kind} {share:.0%}" for kind, share in sorted(self.shares.items()))
+        return (
+            f"{self.seconds:.2f} s a step of {self.trips:.1f} trips and {self.anchors:.1f} "
+            f"anchors. Ages reach {self.oldest}. Cores: {shares}"
+        )
+
+
+def measure(case: Case) -> Pace:
     seconds = Counter[str]()
     with (
         patch.object(generation, "Member", paced(case, seconds)),
         patch.object(round_crew, "batch_of_round", lambda *_: case.batch),
-        patch.object(Tier, "_require_within"),
+        patch.object(Tier, "_require_within"),  # its limits are for the simulator's own times
     ):
         world = World(scenario_of(case))
 
         def leader() -> Any:
             return world.tier.generation and world.tier.generation.host.rules.leader
 
+        def run_until(version: int) -> float:
+            seconds.clear()
+            while leader().version < version:
+                world.clock.step()
+            return world.clock.now
+
         while not (leader() and leader().rounds.pupils):
             world.clock.step()
-        first, marks = leader().version, []
-        for version in case.versions // 5, case.versions // 5 + case.versions:
-            while leader().version < first + version:
-                world.clock.step()
-            marks.append(world.clock.now)
-            if len(marks) == 1:
-                seconds.clear()
-    took = marks[1] - marks[0]
-    events = [x for log in world.referee.events.values() for x in log]
-    timed = range(first + case.versions // 5, first + case.versions // 5 + case.versions)
+        first = leader().version + case.versions // 5
+        timed = range(first, first + case.versions)
+        began = run_until(timed.start)
+        took = run_until(timed.stop) - began
+    events = (x for log in world.referee.events.values() for x in log)
     joined = [x for x in events if x.get("applied_at") in timed and x.get("side") != "client"]
     trips, anchors = ([x for x in joined if x["event"] == kind] for kind in ("apply", "anchor"))
-    shares = ", ".join(f"{x} {own / took / case.servers:.0%}" for x, own in sorted(seconds.items()))
-    return (
-        f"{took / case.versions:.2f} s a step of {len(trips) / case.versions:.1f} trips and "
-        f"{len(anchors) / case.versions:.1f} anchors. Mean lag "
-        f"{sum(x['lag'] for x in trips) / len(trips):.1f}, "
-        f"{sum('kept_graph' in x for x in trips) / len(trips):.0%} kept a graph. Cores: {shares}"
+    return Pace(
+        took / case.versions,
+        len(trips) / case.versions,
+        len(anchors) / case.versions,
+        max(x["applied_at"] - x["computed_at"] for x in trips),
+        max(x["lag"] for x in trips),
+        {kind: own / took / case.servers for kind, own in seconds.items()},
     )
 
 
 if __name__ == "__main__":
-    sweep(Case(), measure)
+    sweep(Case(), lambda case: str(measure(case)))

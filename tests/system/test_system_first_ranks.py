@@ -24,5 +24,7 @@ def test_the_export_has_the_facts_of_such_a_round(lab):
     lab.complete(lab.job(*keys), FaultPlan(fault=(death,)), "large_adapter:start")
 
     assert any(label.startswith("first 32/") for label in load_checkpoint(lab.out).optimizer)
+    news = [each for each in lab.events("client-*", "adopt") if not each["whole"]]
+    assert any(each["size"] == 0 for each in news)  # of the round, which leaves their block alone
     facts = [(NEW_WORDING.format(service), f"${fee}") for service, fee in FEES.items()]
     assert count_right(lab.out / "model", facts) >= 8

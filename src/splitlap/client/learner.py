@@ -317,7 +317,7 @@ class Learner:
     def _adopt(self, block: m.Block, kept: tuple[BlockId, ...]) -> None:
         if block.whole:
             self.shared = self.codec.decode_whole(block.payload, self.block.layout)
-        else:
+        elif block.payload:
             told = self._only_b if len(block.payload) == self._bytes_of_b else self._learnt
             part = decode_news(self.codec, told.take(self.shared), block.payload, self._layers)
             self.shared = told.put(self.shared, part)

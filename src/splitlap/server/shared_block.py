@@ -99,14 +99,17 @@ class SharedBlock:
         )
         # As the coded news leave it at the offices. The rounding joins the next news.
         self.held, self._layers = start.client, job.model.learning_layers
-        self.has_blown_up = False
+        self.has_blown_up, self._is_current = False, current
         # Servers of release 0.4.0 count repeats as cover, and all must step at the same merges.
         self._has_repeats = job.train.most_passes > 1 and job.model.cover is not UNSET
         # Every server draws the same signs, so an office may follow any server's news.
         self._codec = Codec(job, width, seed=start.record.merges)
 
     def merge(self, part: PartialMerge, ages: int, close: Close) -> tuple[bytes, bytes]:
-        """Steps it with the other servers. Returns it coded whole, and as news."""
+        """Steps it with the other servers. Returns it coded whole, and as news.
+
+        A round leaves it as it is. Its news is then empty, so that no office needs it whole.
+        """
         learnt, codec = self._learnt, self._codec
         before = self.replica.weights.cpu()
         self.replica.accumulate(
@@ -128,6 +131,8 @@ class SharedBlock:
             self.replica.offices_in_sum = OfficesInSum()
         if not weights.abs().max() <= LARGEST_WEIGHT:
             self.has_blown_up, weights = True, learnt.take(self.held)
+        if close.pupils and self._is_current and torch.equal(weights, learnt.take(self.held)):
+            return codec.encode_block(self.held), b""
         old, new = learnt.layout.views(before), learnt.layout.views(weights)
         if all(torch.equal(old[name], new[name]) for name in filter(is_a, old)):
             learnt = self._only_b  # which halves the news

@@ -59,7 +59,7 @@ class Anchoring:
         self._held: dict[str, frozenset[str]] = {}  # by server
         self._spares: dict[str, frozenset[str]] = {}  # likewise
         self._withdrawn: dict[str, set[str]] = {server: set() for server in servers}
-        self._dealt_to: set[str] = set()  # for the open version. Their own trips need turns too
+        self.dealt = Counter[str]()  # the open version's passes
         self._random = Random(measures.record.version)
 
     def take(self, server: str, report: t.Anchored) -> None:
@@ -130,16 +130,17 @@ class Anchoring:
             budget = max(budget, 2 * FEWEST, len(self.servers) - batch)
         # A round's step lasts one pass, unless some server has two.
         has_one_each = bool(close.pupils) and budget <= len(self.servers)
-        kept_out = {x for x in self._dealt_to if tallies[x].slots_wanted and not tallies[x].done}
+        kept_out = {x for x in self.dealt if tallies[x].slots_wanted and not tallies[x].done}
         offices = _without(kept_out if has_one_each else (), {x: len(held[x]) for x in stakes})
         looks = self._deal(offices, LOOKING, budget, t.EXPLORING * pull, batch)
         odds = {x: stakes[x] * (tallies[x].drift + t.LEAST_DRIFT) for x in offices}
         odds = _without([x for x in odds if has_one_each and looks[x].passes], odds)
         draws = self._deal(odds, 1 - LOOKING, budget, (1 - t.EXPLORING) * pull, batch)
-        self._dealt_to = {x for x in offices if looks[x].passes or draws[x].passes}
+        self.dealt = +Counter({x: looks[x].passes + draws[x].passes for x in offices})
         for server, own in held.items():
             look, draw = looks[server], draws[server]
             order = replace(close, held=own | homeless, withdrawn=self._to_drop(server))
+            order = replace(order, learnt=self.measures.crew.learnt.intersection(own))
             count, weight = look.passes + draw.passes, look.weight + draw.weight
             yield server, replace(order, anchors=count, looks=look.passes, pull=weight)
 

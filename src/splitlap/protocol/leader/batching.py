@@ -27,6 +27,7 @@ class Batching:
         self.tallies = {server: Tally() for server in servers}
         self.closing: set[str] = set()  # servers that have not yet answered the last Close
         self.max_lag, self.is_round = max_lag, is_round
+        self.anchors = Counter[str]()  # the passes that were dealt for the open version
         self._counted = 0  # of the gradients in closed versions, those that are not in excess
         self._most_excess = 0
         self._granted = dict.fromkeys(servers, 0)
@@ -91,7 +92,7 @@ class Batching:
         if not self.is_round:
             return (held + 1) * pace, self._granted[server]
         tally = self.tallies[server]
-        passes = held + tally.expiring + 1
+        passes = held + max(tally.expiring, self.anchors[server]) + 1
         return max(passes * pace, longest), passes, -(tally.most_left or 0), self._granted[server]
 
     def is_full(self, batch: int, slow: Collection[str]) -> bool:

@@ -867,6 +867,7 @@ class Leader(Core):
             close = replace(close, holding=self.batching.holding(is_idle, self._is_last_merge()))
         for server, own in self.anchoring.orders(close, self.batch, self.batching.tallies):
             self.emit(ToShard(server, own))
+        self.batching.anchors = self.anchoring.dealt
 
     def _versions_to_come(self) -> int:
         """Servers of release 0.4.0 count on none, and all must gather at the same merges."""

@@ -57,7 +57,7 @@ class Pipeline:
         self.ends_with_data = not train.has_limit
         self.version = version  # the open one, which gradients join
         self.weights_version = version  # behind it while the tier steps
-        self.max_lag = train.lag_bound
+        self.max_lag = self.anchors_lag = train.lag_bound
         self.trip_tokens = train.micro_batch * train.length
         self.most_old_weights = old_weights or self.bound  # copies that the budget has room for
         self.arrived: list[Trip] = []
@@ -79,6 +79,7 @@ class Pipeline:
         self.is_slow = plan.most_credit == 0
         if plan.is_exact:
             self.max_lag, self._is_in_round = 0, True
+            self.anchors_lag = min(self.anchors_lag, 1)  # so a long one holds up no step
 
     def close_version(self) -> None:
         self.version += 1

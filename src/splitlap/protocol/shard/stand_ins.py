@@ -99,7 +99,7 @@ class StandIns:
     def due(self) -> int:
         """Counts the passes that would be lost if the version closed now."""
         running = (each.version for each in self._running if isinstance(each, AnchorPass))
-        last = self.pipeline.version - self.pipeline.max_lag
+        last = self.pipeline.version - self.pipeline.anchors_lag
         return [*running, *(each.version for each in self._draws)].count(last)
 
     def versions_in_use(self) -> set[int]:
@@ -156,7 +156,7 @@ class StandIns:
         return min(1, task.weight) if task.anchor.is_chat else task.weight
 
     def _is_in_time(self, version: int) -> bool:
-        return ledger.is_fresh(version, self.pipeline.version, self.pipeline.max_lag)
+        return ledger.is_fresh(version, self.pipeline.version, self.pipeline.anchors_lag)
 
     def _is_kept(self, office: str, anchor: Anchor) -> bool:
         sample = self.anchors.kept.samples.get(office)
@@ -198,11 +198,12 @@ class StandIns:
         return self._random.choice(self._random.choice([*kinds.values()]))
 
     def _next_drawn(self) -> AnchorPass | TargetPass | None:
-        version = self.pipeline.weights_version
+        pipeline = self.pipeline
+        version = pipeline.weights_version
         for at, draw in enumerate(self._draws):
             if task := self._target_pass(draw.office, draw.anchor):
                 return task
-            if draw.anchor.target and self._is_in_time(version):
+            if draw.anchor.target and ledger.is_fresh(version, pipeline.version, pipeline.max_lag):
                 del self._draws[at]
                 firm = draw.anchor.vouched if draw.office in self._learnt else b""
                 return AnchorPass(draw.office, draw.anchor, version, draw.weight, firm)
