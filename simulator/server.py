@@ -21,6 +21,7 @@ from splitlap.protocol.messages import Block
 from splitlap.protocol.outage import knows_roster
 from splitlap.protocol.salvage import Unsaved
 from splitlap.protocol.shard.kept import Kept
+from splitlap.protocol.tier_messages import Report
 
 DIAL_SECONDS = 2.0
 PROBE_SECONDS = 1.5
@@ -271,6 +272,8 @@ class Server:
         self.tell_rules(self.rules.lost, server, reason)
 
     def _to_leader(self, leader: str, message: object) -> None:
+        if isinstance(message, Report):
+            self.rules.reported(message.load)
         if leader == self.name:
             self._from_server(leader, message)
         else:

@@ -38,7 +38,7 @@ from typing import Literal
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol.effects import Core, Effect
 from splitlap.protocol.leader.core import Leader
-from splitlap.protocol.leader.placement import SLOW_FACTOR
+from splitlap.protocol.leader.placement import SLOW_FACTOR, can_be_judged
 from splitlap.protocol.lineup import TOO_SLOW, Lineup
 from splitlap.protocol.muster import Muster
 from splitlap.protocol.outage import (
@@ -54,6 +54,7 @@ from splitlap.protocol.outage import (
 from splitlap.protocol.probation import Stalls
 from splitlap.protocol.replication import COPIES, Replication, spread
 from splitlap.protocol.salvage import WITNESSES, choose
+from splitlap.protocol.status import ServerLoad
 
 LEASE_SECONDS = 3.0
 REST_SECONDS = 0.1
@@ -108,6 +109,7 @@ class Failover(Core):
         self._unmet: list[str] = []  # why its last meetings failed
         self._usual_seconds: float | None = None  # of the others, while this one is too slow
         self._slow_since = self._time_at = 0.0
+        self._has_recovered = False  # by its last work since it was told, in this generation
         # As the leader.
         self._members: list[str] = []
         self._newcomers: set[str] = set()  # for whom it has regrouped
@@ -172,6 +174,8 @@ class Failover(Core):
         if self.phase == "resting":
             return
         self.emit(f.End(reason, self._is_member))
+        if self._has_recovered:
+            self._usual_seconds, self._has_recovered = None, False
         self._note_save()
         self._note_absences(has_failed=bool(reason))
         if self.view.ended:
@@ -240,6 +244,11 @@ class Failover(Core):
     def too_slow(self, usual_seconds: float, now: float) -> None:
         self._usual_seconds, self._slow_since = usual_seconds, now
         self._time_at = now + TIMING_GAP_SECONDS
+
+    def reported(self, load: ServerLoad) -> None:
+        """Takes this server's own. It may work on for long before the tier regroups without it."""
+        if self._usual_seconds is not None and can_be_judged(load):
+            self._has_recovered = load.seconds_per_micro_batch < SLOW_FACTOR * self._usual_seconds
 
     def timed(self, seconds: float, now: float) -> None:
         """Takes a slow server's time for a micro-batch, and rejoins if that is quick again.

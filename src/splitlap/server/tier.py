@@ -18,7 +18,7 @@ from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.messages import Ended, Message
 from splitlap.protocol.salvage import Origin, Unsaved
 from splitlap.protocol.shard import kept
-from splitlap.protocol.tier_messages import Copied
+from splitlap.protocol.tier_messages import Copied, Report
 from splitlap.server import peers
 from splitlap.server.collective import CollectiveError, Meeting
 from splitlap.server.committer import (
@@ -348,6 +348,8 @@ class Tier:
             self._from_leader(server, message)
 
     def _to_leader(self, leader: str, message: Message) -> None:
+        if isinstance(message, Report):
+            self._rules.reported(message.load)
         if isinstance(message, Copied) and self.log.stranded:
             self._to_leader(leader, peers.Stranded(self.log.stranded))
         if leader == self.name:

@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection
 from math import inf
 from statistics import median_low
 
-from splitlap.protocol.status import ClientLoad
+from splitlap.protocol.status import ClientLoad, ServerLoad
 from splitlap.protocol.tier_messages import Report
 
 BUSY_SHARE = 0.6
@@ -17,6 +17,11 @@ FIRST_COOL_OFF_SECONDS, COOL_OFF_SECONDS = 15, 60  # from a server's last slow r
 MOVE_SECONDS = 10
 MISSED_SECONDS = 600  # for which a client is kept from a server that it did not reach
 TOLERANCE, LARGE_SHARE = 0.1, 0.25  # of a server's mean load
+
+
+def can_be_judged(load: ServerLoad) -> bool:
+    """An idle server's passes are small, and so look slow."""
+    return load.busy_share > BUSY_SHARE and load.seconds_per_micro_batch > 0
 
 
 class Placement:
@@ -76,8 +81,7 @@ class Placement:
         load = report.load
         paces = [r.load.seconds_per_micro_batch for r in self.reports.values()]
         usual = median_low([pace for pace in paces if pace] or [0])
-        # An idle server's passes are small and so look slow: only a busy one can be judged.
-        busy = load.busy_share > BUSY_SHARE and load.seconds_per_micro_batch > 0
+        busy = can_be_judged(load)
         if busy:
             self.paces[server] = load.seconds_per_micro_batch / usual
         elif not self.is_slow(server, now):
