@@ -490,3 +490,15 @@ Each awaits its independent check.
 | test_removal: with no server up | `remove` must exit 2, where it had to exit 0. All that it must have done is the same | No server has confirmed it |
 | test_ancestry: an heir's heir | The expected failure is deleted, for test_chains | It asked for a setting that the hold no longer uses |
 | test_export: the heir of a model that recites | It asks `awaits_approval`, not the setting | The same |
+
+## Phases that end
+
+Each awaits its independent check. A death no longer begins a scoring, so the tests that used one to get a scoring now make one due. Their faults and limits are the same.
+
+| test | what changed |
+|---|---|
+| test_protocol_scenarios: `..._follows_a_loss_scores_its_start` | The rule is turned round: either fault, with a scoring due and with none |
+| test_protocol_scenarios: `..._an_older_one_is_scored`, `..._resumes_from_is_scored`; test_salvage: `..._awaits_its_offices`, `..._the_block_that_they_have` | A scoring is due in each generation |
+| test_scoring_waits: `..._restarted_server...`, `..._keep_joining...` | The deaths come during a scoring, and not before one |
+| test_ruin_in_turns | It reads the time of the next scoring under its new name |
+| test_open_limits: `..._outlives...`, `..._keep_returning`; test_spreading: `..._meets_a_scoring`; test_salvage: `..._within_a_minute` | They pass. The first two moved to test_phases, and the first now asks for the ending "complete" |

@@ -24,6 +24,7 @@ from splitlap.protocol.effects import Core
 from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.leader import evaluator
 from splitlap.protocol.leader.directory import Directory
+from splitlap.protocol.leader.evaluator import Evaluator
 from splitlap.protocol.leader.placement import Placement
 from splitlap.protocol.ledger import Account, Rereads
 from splitlap.protocol.messages import Hello, Score
@@ -68,15 +69,24 @@ def test_training_goes_on_while_a_regrouping_waits_for_scores():
     assert any(8 < each["time"] < scored for each in events(result, "accept"))
 
 
-@pytest.mark.parametrize(("fault", "scored"), [("regroup", False), ("crash_server", True)])
-def test_only_a_generation_that_follows_a_loss_scores_its_start(fault, scored):
+@pytest.fixture
+def scoring_is_due(monkeypatch):
+    """In each new generation."""
+    monkeypatch.setattr(Evaluator, "note_time", lambda *_: None)
+
+
+@pytest.mark.parametrize("scored", [False, True])
+@pytest.mark.parametrize("fault", ["regroup", "crash_server"])
+def test_a_generation_scores_its_start_only_if_a_scoring_is_due(fault, scored, request):
+    if scored:
+        request.getfixturevalue("scoring_is_due")
     job, scorers = make_job(train(), every_seconds=1), offices(150, 150, rtt=0.5, held_out=2)
     result = simulate(Scenario(job, scorers, 2, (Fault(fault, 12, 1),)))
     start = next(e["checkpoint"] for e in events(result, "resume") if e["checkpoint"])
     assert (start in [e["checkpoint"] for e in events(result, "evaluate")]) == scored
 
 
-def test_checkpoints_go_on_while_an_older_one_is_scored():
+def test_checkpoints_go_on_while_an_older_one_is_scored(scoring_is_due):
     """After each rollback nothing was saved until all offices had scored the last checkpoint."""
     job = make_job(train(), every_seconds=1)
     scorers = offices(150, 150, rtt=0.5, held_out=8)
@@ -257,7 +267,7 @@ def test_a_version_slower_than_the_interval_still_gets_its_checkpoint():
     assert [event["version"] for event in events(result, "commit")] == [1, 2, 3, 4]
 
 
-def test_the_checkpoint_that_a_job_resumes_from_is_scored():
+def test_the_checkpoint_that_a_job_resumes_from_is_scored(scoring_is_due):
     """No checkpoint holds its own score, so a later rise was compared with an older one."""
     job = make_job(train(), every_seconds=1)
     result = simulate(Scenario(job, offices(150, 150), 2, (Fault("crash_server", 4, 1),)))
