@@ -493,3 +493,16 @@ Each awaits its independent check.
 | test_open_covers | The expected failure is deleted, for test_late_cover | It asked `continued` for a cover, which needs the model's shape |
 | test_rolling_upgrade: taken back for its own fault | The case of an outage passes, through the client's own notes. That of a hang is still expected to fail | The old one wrote the client's file by hand |
 | test_regrouping_status: nothing is saved | It passes, on a record that the leader's own steps made. The other test's mock leader skips `require_cover` | A record built by hand has no sizes |
+
+
+## Phases that end
+
+Each awaits its independent check. A death no longer begins a scoring, so the tests that used one to get a scoring now make one due. Their faults and limits are the same.
+
+| test | what changed |
+|---|---|
+| test_protocol_scenarios: `..._follows_a_loss_scores_its_start` | The rule is turned round: either fault, with a scoring due and with none |
+| test_protocol_scenarios: `..._an_older_one_is_scored`, `..._resumes_from_is_scored`; test_salvage: `..._awaits_its_offices`, `..._the_block_that_they_have` | A scoring is due in each generation |
+| test_scoring_waits: `..._restarted_server...`, `..._keep_joining...` | The deaths come during a scoring, and not before one |
+| test_ruin_in_turns | It reads the time of the next scoring under its new name |
+| test_open_limits: `..._outlives...`, `..._keep_returning`; test_spreading: `..._meets_a_scoring`; test_salvage: `..._within_a_minute` | They pass. The first two moved to test_phases, and the first now asks for the ending "complete" |
