@@ -8,6 +8,6 @@
 
 **Cost.** The first command on a new machine waits 6 s. A command that changes the cluster waits 5 s if every server is silent.
 
-**Limit.** A clone with the same host name and path, which can reach no server, looks in every way like the real machine with its servers down. So a command that takes something away, `stop`, `revoke` or `remove`, is stored and then waits 30 s for a server to show that it reads this registry. If none does, it exits 2. Commands that begin something do not, since they are often given before the servers start. `test_a_copy_with_the_first_ones_path_and_host_name_confirms_no_command` shows it. The cost is that exit on the real machine too, while all its servers are down.
+**Limit.** A clone with the same host name and path, which can reach no server, looks in every way like the real machine with its servers down. So a `stop` or `revoke` is stored and then waits 30 s for a server to show that it reads this registry. If none does, it exits 2. Commands that begin something do not, since they are often given before the servers start. `remove` did at first, and that was undone: it begins a retraining, and is given with the servers down. `test_a_copy_with_the_first_ones_path_and_host_name_confirms_no_command` shows it. The cost is that exit on the real machine too, while all its servers are down.
 
 **Tests.** In `tests/operator/test_whose_cluster.py`, `test_a_lease_that_was_copied_with_the_folder_shows_no_server`, and the fresh case of `test_servers_are_asked_if_the_folder_cannot_tell_that_it_is_a_copy`. The first case now exits 2.

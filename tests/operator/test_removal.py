@@ -200,24 +200,21 @@ def test_a_pilots_retraining_fits_its_clean_start_and_takes_in_nobody_new(site):
     assert current_job(site.cluster).model.start_digest == adapter_digest(site.folder / "clean")
 
 
-def test_with_no_server_up_a_withdrawn_job_stays_so_and_its_retraining_goes_on(
-    site, capsys, monkeypatch
-):
-    monkeypatch.setattr("splitlap.operator.cluster.RESTART_SECONDS", 0)
+def test_with_no_server_up_a_withdrawn_job_stays_so_and_its_retraining_goes_on(site, capsys):
     site.run("init job.toml --out cluster --set train.epochs=9999")
     site.invite(["s0"], ["a", leaver := "γραφείο" * 8])
     site.start("s0")
     site.start("a", leaver, more=["--keep-names", "--stay"], entry="eager_office:run")
     site.status_once(lambda status: status.clients and all(x.saved for x in status.clients))
     end_server(site)
-    assert "no server has confirmed" in refused(capsys, f"remove cluster {leaver}")
+    site.run(f"remove cluster {leaver}")
     for command in "resume", "approve":
         assert leaver in refused(capsys, f"{command} cluster --job 1")
 
     site.start("s0")
     site.status_once(lambda status: status.saved)
     end_server(site)
-    assert "no server has confirmed" in refused(capsys, f"remove cluster {leaver}")
+    site.run(f"remove cluster {leaver}")
     record = (site.cluster / f"removals/{leaver}.txt").read_text()
     assert "Job 2 trains from the base" in record and "Job 2:" not in record
 

@@ -188,7 +188,7 @@ def test_at_the_same_path_on_another_machine_it_takes_none_until_a_server_runs_t
     assert main(["stop", "first"]) == 0
 
 
-@pytest.mark.parametrize("command", ["stop first", "revoke first office", "remove first office"])
+@pytest.mark.parametrize("command", ["stop first", "revoke first office"])
 def test_a_copy_with_the_first_ones_path_and_host_name_confirms_no_command(
     command, monkeypatch, capsys
 ):

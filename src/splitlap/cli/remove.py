@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from splitlap.cli.common import add_cluster_argument
-from splitlap.operator.cluster import Cluster, writing
+from splitlap.operator.cluster import writing
 from splitlap.operator.removal import retrain, withdraw
 from splitlap.operator.removal_record import in_words
 from splitlap.storage.files import write_file
@@ -37,6 +37,4 @@ def run(arguments: argparse.Namespace) -> int:
         with writing(path):
             write_file(path, f"{record}\n".encode())
         print(f"\nThis record is in {path}. Run this again to bring it up to date.")
-    if (opened := Cluster.open(cluster)).settings.path:  # as for `revoke`
-        opened.require_confirmed()
     return 0
