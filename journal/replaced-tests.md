@@ -486,8 +486,7 @@ Each awaits its independent check.
 | test | what changed | why |
 |---|---|---|
 | test_former_registry: an old etcd that was down | The expected failure has become four cases. Three pass, and the one in which nobody tells the server is still expected to fail | The old one gave the server no way to learn of the move |
-| test_whose_cluster: a copy with the same path and host name | It passes, for three commands. Its server has now run once, and the wait is patched to 0 | A cluster whose servers never ran has nobody to confirm |
-| test_removal: with no server up | `remove` must exit 2, where it had to exit 0. All that it must have done is the same | No server has confirmed it |
+| test_whose_cluster: a copy with the same path and host name | It passes, for `stop` and `revoke`. Its server has now run once, and the wait is patched to 0 | A cluster whose servers never ran has nobody to confirm |
 | test_ancestry: an heir's heir | The expected failure is deleted, for test_chains | It asked for a setting that the hold no longer uses |
 | test_export: the heir of a model that recites | It asks `awaits_approval`, not the setting | The same |
 | test_open_covers | The expected failure is deleted, for test_late_cover | It asked `continued` for a cover, which needs the model's shape |
