@@ -486,7 +486,22 @@ Each awaits its independent check.
 | test | what changed | why |
 |---|---|---|
 | test_former_registry: an old etcd that was down | The expected failure has become four cases. Three pass, and the one in which nobody tells the server is still expected to fail | The old one gave the server no way to learn of the move |
-| test_whose_cluster: a copy with the same path and host name | It passes, for three commands. Its server has now run once, and the wait is patched to 0 | A cluster whose servers never ran has nobody to confirm |
-| test_removal: with no server up | `remove` must exit 2, where it had to exit 0. All that it must have done is the same | No server has confirmed it |
+| test_whose_cluster: a copy with the same path and host name | It passes, for `stop` and `revoke`. Its server has now run once, and the wait is patched to 0 | A cluster whose servers never ran has nobody to confirm |
 | test_ancestry: an heir's heir | The expected failure is deleted, for test_chains | It asked for a setting that the hold no longer uses |
 | test_export: the heir of a model that recites | It asks `awaits_approval`, not the setting | The same |
+| test_open_covers | The expected failure is deleted, for test_late_cover | It asked `continued` for a cover, which needs the model's shape |
+| test_rolling_upgrade: taken back for its own fault | The case of an outage passes, through the client's own notes. That of a hang is still expected to fail | The old one wrote the client's file by hand |
+| test_regrouping_status: nothing is saved | It passes, on a record that the leader's own steps made. The other test's mock leader skips `require_cover` | A record built by hand has no sizes |
+
+
+## Phases that end
+
+Each awaits its independent check. A death no longer begins a scoring, so the tests that used one to get a scoring now make one due. Their faults and limits are the same.
+
+| test | what changed |
+|---|---|
+| test_protocol_scenarios: `..._follows_a_loss_scores_its_start` | The rule is turned round: either fault, with a scoring due and with none |
+| test_protocol_scenarios: `..._an_older_one_is_scored`, `..._resumes_from_is_scored`; test_salvage: `..._awaits_its_offices`, `..._the_block_that_they_have` | A scoring is due in each generation |
+| test_scoring_waits: `..._restarted_server...`, `..._keep_joining...` | The deaths come during a scoring, and not before one |
+| test_ruin_in_turns | It reads the time of the next scoring under its new name |
+| test_open_limits: `..._outlives...`, `..._keep_returning`; test_spreading: `..._meets_a_scoring`; test_salvage: `..._within_a_minute` | They pass. The first two moved to test_phases, and the first now asks for the ending "complete" |
