@@ -206,9 +206,13 @@ class Crew:
         return awaited if is_most and self._attendance.keep else set()
 
     def _has_had_share(self, awaited: set[str], work: Work) -> bool:
-        """Tells whether the rest are down to their reserve of the limit. Shares follow the text."""
+        """Tells whether the rest are down to their reserve of the limit. Shares follow the text.
+
+        They are first a crew by themselves, since only that puts their turn on record.
+        """
         size, steps = work.size_of(awaited), work.total - work.left
-        if not (self._has_limit and steps and 0 < size < work.total):
+        is_on_record = awaited.isdisjoint(self._members)
+        if not (self._has_limit and steps and is_on_record and 0 < size < work.total):
             return False
         if any(self._is_able(x) and self.turns.is_unmended(x) for x in work.sizes):
             return False
