@@ -171,7 +171,7 @@ class Crew:
         work, keep = Work(roll.work, self._left), self._attendance.keep
         self.turns.note_totals({x: work.sizes[x] - left for x, left in work.lefts.items()})
         self._reserves = {office: int(keep * size) for office, size in work.sizes.items()}
-        awaited = self._most_if_awaited(work)
+        awaited = self._most_if_awaited(work, roll.present)
         has_had_share = self._has_had_share(awaited, work)
         self.offices = offices = self._classify(work, has_had_share)
         self.waiting = frozenset(offices[OfficeState.BEHIND] | offices[OfficeState.AHEAD])
@@ -180,6 +180,8 @@ class Crew:
         lacking = taught.difference(roll.held)
         self.resting = taught & self._ready
         self.stops_clock = bool(awaited) and not crew
+        if has_had_share:
+            self.turns.count_alone()  # the trips that were in flight
         if crew:
             self._lead(crew, work, roll, lacking)
         elif work.left:  # the pace stays, since what is still to be applied is the last crew's
@@ -199,9 +201,9 @@ class Crew:
 
     # Who trains: rules 4 and 6.
 
-    def _most_if_awaited(self, work: Work) -> set[str]:
+    def _most_if_awaited(self, work: Work, present: set[str]) -> set[str]:
         """Names the awaited offices if they have half of the text, and a reserve is kept."""
-        awaited = work.sizes.keys() & self._attendance.awaited
+        awaited = (work.sizes.keys() & self._attendance.awaited) - present
         is_most = work.size_of(awaited) >= HALF * work.total
         return awaited if is_most and self._attendance.keep else set()
 
