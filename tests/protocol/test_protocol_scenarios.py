@@ -82,8 +82,8 @@ def test_a_generation_scores_its_start_only_if_a_scoring_is_due(fault, scored, r
         request.getfixturevalue("scoring_is_due")
     job, scorers = make_job(train(), every_seconds=1), offices(150, 150, rtt=0.5, held_out=2)
     result = simulate(Scenario(job, scorers, 2, (Fault(fault, 12, 1),)))
-    start = next(e["checkpoint"] for e in events(result, "resume") if e["checkpoint"])
-    assert (start in [e["checkpoint"] for e in events(result, "evaluate")]) == scored
+    starts = {e["checkpoint"] for e in events(result, "resume")} - {0}
+    assert starts and any(e["checkpoint"] in starts for e in events(result, "evaluate")) == scored
 
 
 def test_checkpoints_go_on_while_an_older_one_is_scored(scoring_is_due):
@@ -271,7 +271,7 @@ def test_the_checkpoint_that_a_job_resumes_from_is_scored(scoring_is_due):
     """No checkpoint holds its own score, so a later rise was compared with an older one."""
     job = make_job(train(), every_seconds=1)
     result = simulate(Scenario(job, offices(150, 150), 2, (Fault("crash_server", 4, 1),)))
-    resumed = [e for e in result.events["server-1"] if e["event"] == "resume"][1]["checkpoint"]
+    resumed = [e for e in result.events["server-1"] if e["event"] == "resume"][-1]["checkpoint"]
     assert resumed > 0
     assert resumed in [event["checkpoint"] for event in events(result, "evaluate")]
 
