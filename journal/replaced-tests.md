@@ -505,3 +505,10 @@ Each awaits its independent check. A death no longer begins a scoring, so the te
 | test_scoring_waits: `..._restarted_server...`, `..._keep_joining...` | The deaths come during a scoring, and not before one |
 | test_ruin_in_turns | It reads the time of the next scoring under its new name |
 | test_open_limits: `..._outlives...`, `..._keep_returning`; test_spreading: `..._meets_a_scoring`; test_salvage: `..._within_a_minute` | They pass. The first two moved to test_phases, and the first now asks for the ending "complete" |
+
+## Offices that are idle or gone
+
+| test | what changed | verdict |
+|---|---|---|
+| test_bequests_in_an_outage | It checked which server was dialled last. The rest are now dialled too, to drop third copies, so it checks which server each spare went to | awaits its independent check |
+| test_limit_at_night | The case of 1,400 micro-batches is no longer expected to fail, and one of three equal offices is new | awaits its independent check |
