@@ -9,10 +9,14 @@
 4. An answer is learnt by the steps that have it. So the worst kinds repeat their answers
    until they fill `SHORT_LESSON` micro-batches. Nothing else holds the other kinds, so those share
    as much room, and equally: a few facts would be lost among many labels.
-5. A number may take dozens of passes. So each lesson repeats those kinds twice as often as the
-   last, while most of one is wrong or the loss falls quickly, as far as `passes.py` allows.
+5. A kind that is mostly wrong is taught `FACT_PASSES` times, however large it is, or it would be
+   left to a round of its own. A number may take dozens of passes. So each lesson repeats the worst
+   kinds twice as often as the last, while most of one is wrong or the loss falls quickly.
+6. A second wording in one step adds little, and takes another office's place there. So an answer's
+   chats are spread evenly, and beyond `FACT_PASSES` it has no more than a short lesson has steps.
 
-The record holds digests of chats, and no text. See journal/lessons.md.
+`passes.py` may allow fewer. The record holds digests of chats, and no text. See journal/lessons.md
+and journal/steps-of-a-round.md.
 """
 
 from collections import Counter
@@ -30,7 +34,7 @@ from splitlap.client.passes import Passes
 from splitlap.client.policy import passes_in
 from splitlap.protocol.answers import Count
 from splitlap.protocol.marks import Marks
-from splitlap.protocol.rounds import SHORT_LESSON
+from splitlap.protocol.rounds import FACT_PASSES, SHORT_LESSON
 from splitlap.records.dataset import ChatTable, Indices, Scored
 from splitlap.storage.files import encode_sealed, read_sealed, write_file
 
@@ -97,7 +101,8 @@ class Lessons:
         wrong = _wrong_share_of_kinds(chats.kinds, checked)
         lacks_a_kind = bool(wrong.max(initial=0) >= 1 / 2)
         is_worth_more = lacks_a_kind or loss < QUICK_FALL * last.loss
-        repeats = max(1, 2 * last.repeats if is_worth_more else last.repeats)
+        fewest = FACT_PASSES if lacks_a_kind else 1
+        repeats = max(fewest, 2 * last.repeats if is_worth_more else last.repeats)
         most = self.passes.for_lesson(self.passes.next_round)
         lesson = Lesson(self._choose(chats, wrong, repeats, most), repeats, loss)
         self._record.planned = lesson
@@ -146,14 +151,14 @@ class Lessons:
         of_kinds = np.bincount(kinds[others], sizes[others])
         each = room / max(1, np.count_nonzero(of_kinds))
         chances[others] *= np.maximum(1, each / of_kinds[kinds[others]])
-        chances = np.minimum(chances, most)
+        useful = np.maximum(FACT_PASSES, SHORT_LESSON / chats.sharing)
+        chances = np.minimum(chances, np.minimum(useful, most))
 
         draws = np.random.default_rng(self._record.round)
         copies = (chances + draws.random(len(chats))).astype(int)
         examples = np.repeat(np.arange(len(chats)), copies)
-        nth = np.arange(len(examples)) - (copies.cumsum() - copies)[examples]
-        times = (nth + draws.random(len(chats))[examples]) / copies[examples]
-        order = examples[np.argsort(times)].tolist()
+        examples = examples[_spread(examples, draws)]
+        order = examples[_spread(chats.answers[examples], draws)].tolist()
         batches = chats.in_batches(order)
         if len(batches) < FILLED * SHORT_LESSON:
             batches = chats.in_batches(order, SHORT_LESSON)
@@ -166,6 +171,14 @@ class Lessons:
         with suppress(OSError):  # without it, the next lesson is only longer
             if self._path:
                 write_file(self._path, encode_sealed(self._record))
+
+
+def _spread(groups: Indices, draws: np.random.Generator) -> Indices:
+    """Returns an order in which each group's members stand at equal gaps, and keep their own."""
+    sizes, together = np.bincount(groups), np.argsort(groups, kind="stable")
+    own = groups[together]
+    nth = np.arange(len(groups)) - (sizes.cumsum() - sizes)[own]
+    return together[np.argsort((nth + draws.random(len(sizes))[own]) / sizes[own])]
 
 
 def _wrong_share_of_kinds(kinds: Indices, checked: Mapping[int, float]) -> Shares:

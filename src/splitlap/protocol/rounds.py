@@ -16,6 +16,7 @@ from splitlap.protocol.ranges import Ranges
 MOST_EDGES = 2048  # two for each part of a snapshot, with room to spare
 ROUNDS_FROM, MOST_IN_ROUND = 2**49, 2**37  # see `ledger.py`
 SHORT_LESSON = 32  # micro-batches, and the most times that a lesson has one chat
+FACT_PASSES = 8  # over its chats, in which an answer that has a few wordings is learnt
 
 
 def round_numbers(round_: int, size: int) -> Ranges:
@@ -34,7 +35,8 @@ class Offer(Struct, frozen=True, array_like=True):
 
     def longest_lesson(self, round_: int) -> int:
         """Bounds the micro-batches of that round, at the leader and again at the office."""
-        return 2 * max(SHORT_LESSON, self.chats << (round_ - 1))
+        passes = min(SHORT_LESSON, FACT_PASSES << (round_ - 1))
+        return 2 * max(SHORT_LESSON, self.chats * passes)
 
     @property
     def numbers(self) -> Ranges:

@@ -54,8 +54,9 @@ class ChatTable:
         self._starts, self.lengths, self._labels, said, taught = np.concatenate(found, axis=1)
         self._ends = np.append(self._starts + self.lengths, 0)
         # Labels, facts and letters differ in their length and in how many chats share an answer.
-        _, answers, sharing = np.unique(said, return_inverse=True, return_counts=True)
-        sizes = np.log2([self._labels, sharing[answers]]).astype(np.int64)
+        self.answers: Indices = np.unique(said, return_inverse=True)[1]
+        self.sharing: Indices = np.bincount(self.answers)[self.answers]
+        sizes = np.log2([self._labels, self.sharing]).astype(np.int64)
         self.kinds: Indices = np.unique(64 * sizes[0] + sizes[1], return_inverse=True)[1]
         roll, spans = manifest.read_roll(), manifest.owners()
         self.documents = spans[np.searchsorted(spans[:, 1], self._starts, "right") - 1, 0]
