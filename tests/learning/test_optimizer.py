@@ -19,7 +19,7 @@ from splitlap.learning.optimizer import (
 from splitlap.learning.step_size import WARM_UP_STEPS
 from splitlap.planning.schedule import schedule
 from splitlap.server.model_check import check_optimizer
-from splitlap.storage.contents import read_sealed, to_file
+from splitlap.storage.tensor_files import read_sealed, to_file
 
 LAYOUT = Layout(("down", "bias", "up"), ((4, 24), (5,), (24, 4)))
 LORA = Layout(("q.lora_A.weight", "q.lora_B.weight"), ((16, 256), (192, 16)))

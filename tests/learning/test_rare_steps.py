@@ -8,7 +8,7 @@ import torch
 from splitlap.job import HIDING_TOKENS, Job, Model, Wire
 from splitlap.learning.layout import Layout, Learnt
 from splitlap.learning.optimizer import BlockOptimizer, Step, owners
-from splitlap.storage.contents import read_sealed, to_file
+from splitlap.storage.tensor_files import read_sealed, to_file
 
 NAMES = tuple(f"layers.{layer}.up.lora_{factor}.weight" for layer in (0, 1) for factor in "AB")
 FIRST_A, _, SECOND_A, _ = NAMES

@@ -10,7 +10,7 @@ from tier_helpers import on_tier
 from splitlap.job import Job, Model, Train, Wire
 from splitlap.learning.layout import Layout
 from splitlap.server.replica import Replica
-from splitlap.storage.contents import read_sealed, to_file
+from splitlap.storage.tensor_files import read_sealed, to_file
 
 pytestmark = pytest.mark.timeout(120, method="thread")
 

@@ -9,7 +9,7 @@ from splitlap.learning.first_ranks import FirstRanks, ranks_of_round
 from splitlap.learning.layout import Layout
 from splitlap.server.replica import Replica
 from splitlap.server.round_replica import RoundReplica
-from splitlap.storage.contents import read_sealed, to_file
+from splitlap.storage.tensor_files import read_sealed, to_file
 
 pytestmark = pytest.mark.timeout(120, method="thread")
 

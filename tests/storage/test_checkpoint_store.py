@@ -15,6 +15,7 @@ from splitlap.protocol.lifecycle.retention import Holding
 from splitlap.protocol.lifecycle.state import Commit, Kept
 from splitlap.storage.checkpoints import MANIFEST, BadCopy, CheckpointStore, Reference, seal, verify
 from splitlap.storage.files import write_file
+from splitlap.storage.room import Room
 
 CONTENT = {"server.safetensors": bytes(range(256)) * 40, "ledger.json": b"{}", "empty": b""}
 REFERENCE, FILES = seal(7, 2, CONTENT)
@@ -184,3 +185,16 @@ def test_the_draft_of_a_crashed_write_is_cleared(store):
     write_file(store.folder / ".draft-crashed" / "server.safetensors", b"half")
     store.write(REFERENCE, FILES)
     assert list(store.folder.iterdir()) == [store.path(REFERENCE)]
+
+
+@pytest.mark.parametrize("size", [100, 4096, 3 * 4096 + 5])
+@pytest.mark.parametrize("is_aligned", [True, False])
+def test_a_file_from_the_room_is_stored_whole_whether_or_not_it_can_bypass_the_cache(
+    tmp_path, size, is_aligned
+):
+    room, store = Room(tmp_path), CheckpointStore(tmp_path / "checkpoints")
+    room.limit = 2**20
+    (buffer := room.allocate(size)).write(os.urandom(size))
+    reference, files = seal(1, 1, {"weights.safetensors": buffer.getvalue()[not is_aligned :]})
+    store.write(reference, files)
+    assert store.read(reference) == files

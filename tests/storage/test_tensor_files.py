@@ -2,7 +2,7 @@ import pytest
 import safetensors.torch
 import torch
 
-from splitlap.storage.contents import read_sealed, to_file
+from splitlap.storage.tensor_files import read_sealed, to_file
 
 
 @pytest.mark.parametrize("size", [0, 1, 2**20, 2**21 + 3])

@@ -72,4 +72,5 @@ __all__ = [
     "tcp_info",
     "trim_heap",
     "use_bbr",
+    "write_uncached",
 ]

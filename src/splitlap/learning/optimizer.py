@@ -286,11 +286,11 @@ class BlockOptimizer:
         """Returns the part of the state that holds A's gradients until its next step."""
         return self.rare.state() if self.rare else {}
 
-    def state(self) -> dict[str, Tensor]:
-        """By tensor name. SOAP's is rounded, unless the job's codec is exact."""
+    def state(self, is_lean: bool = False) -> dict[str, Tensor]:
+        """By tensor name. SOAP's is `packed`, unless the job's codec is exact."""
         state = {"steps": torch.tensor(self.steps)} | self.gathered()
         for names, rule in self._rules.items():
-            own = rule.packed() if isinstance(rule, Soap) and not self._exact else rule.state
+            own = rule.packed(is_lean) if isinstance(rule, Soap) and not self._exact else rule.state
             for key, tensor in own.items():
                 pieces = tensor.chunk(len(names)) if isinstance(rule, Soap) else [tensor]
                 for name, piece in zip(names, pieces, strict=True):

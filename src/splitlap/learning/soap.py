@@ -114,14 +114,15 @@ class Soap:
             spread = square.addcmul(mean, mean, value=-trust).clamp_min_(0)
         return square.sqrt().add_(spread, alpha=damping).add_(EPSILON)
 
-    def packed(self) -> dict[str, Tensor]:
+    def packed(self, is_lean: bool = False) -> dict[str, Tensor]:
         """Rounds the whole state to no more bytes than Adam's. See journal/resuming.md.
 
         Variances span many powers of ten, and get 16 bits. All else gets 8, in their units.
+        With `is_lean` a lagging block's unused mean is left out, which release 0.5.0 never does.
         """
         state = self.state
         packed = {"variance": _in_16_bits(state["variance"])}
-        for key in self._means:
+        for key in self._means[:1] if is_lean and not self._is_fresh else self._means:
             ratios = state[key] / _deviation(state["variance"])
             unit = packed[f"{key}_unit"] = ratios.abs().amax((1, 2), keepdim=True) + EPSILON
             packed[key] = _in_8_bits(ratios.div_(unit))

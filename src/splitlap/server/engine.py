@@ -191,6 +191,7 @@ class Engine:
             barrier.optimizer,
             layouts,
             barrier.client_optimizer,
+            barrier.blocks,
         )
 
     async def seconds_a_micro_batch(self) -> float:

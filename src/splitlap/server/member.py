@@ -61,9 +61,10 @@ from splitlap.server.salvaging import (
 from splitlap.server.scored_weights import ScoredWeights
 from splitlap.server.shared_block import Folded, PartialMerge, SharedBlock
 from splitlap.server.worker import Done, Item, Sizes, Task, added
-from splitlap.storage.contents import Contents, in_room
+from splitlap.storage.contents import Contents
 from splitlap.storage.events import EventLog
 from splitlap.storage.room import Room
+from splitlap.storage.tensor_files import in_room
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.codec import CodecError, first_layers
 from splitlap.wire.credentials import Credentials
@@ -86,12 +87,21 @@ class Taken(NamedTuple):
 
 @dataclass(frozen=True)
 class AtBarrier:
-    weights: Tensor
+    """All its tensors are in the room."""
+
     optimizer: dict[str, Tensor]
-    client: Tensor
     client_optimizer: dict[str, Tensor]
+    blocks: dict[str, Tensor]
     digest: str
     rounding: str  # a digest of `client`, which processors may round differently
+
+    @property
+    def weights(self) -> Tensor:
+        return self.blocks["server"]
+
+    @property
+    def client(self) -> Tensor:
+        return self.blocks["client"]
 
 
 class Member:
@@ -167,6 +177,7 @@ class Member:
         self._tier = executor("tier", 1)
         self._merger = executor("merge", 1)
         self._folder = executor("fold", 1)
+        self._saver = executor("save", 1)
         self._shared = self._merger.submit(
             SharedBlock, begin.job, start, replica._collective.twin, sizes.shape[2], begin.current
         )
@@ -182,8 +193,8 @@ class Member:
 
         def copy() -> AtBarrier:
             blocks = self._in_room({"client": start.client, "server": start.server})
-            above, below = start.optimizer, start.client_optimizer
-            return AtBarrier(blocks["server"], above, blocks["client"], below, *at.digests)
+            self._gathered = self._in_room(start.optimizer), self._in_room(start.client_optimizer)
+            return AtBarrier(*self._gathered, blocks, *at.digests)
 
         self.log_heads.before_barrier()
         self.log.write("cut", self.generation, checkpoint=self._begin.next_checkpoint)
@@ -357,6 +368,7 @@ class Member:
         self._tier.shutdown(wait=False, cancel_futures=True)
         self._merger.shutdown(wait=False, cancel_futures=True)
         self._folder.shutdown(wait=False)
+        self._saver.shutdown(wait=False, cancel_futures=True)
         self._scored.close()
 
     def _set_limit(self, link: int) -> None:
@@ -702,6 +714,7 @@ class Member:
         self._run(self._tier, self._stepped, self._next_for_passes, before, self._served)
         if keeping := self._gatherings.close(close):
             above = self._tier.submit(self._or_leave, self._server_at_merge, keeping)
+            below = self._merger.submit(self._shared_weights)
             if keeping.awaits_moments:
                 self._run(self._merger, None, self._gather, above)
             self._run(self._merger, partial(self._keep, keeping), self._at_merge, above, keeping)
@@ -709,7 +722,8 @@ class Member:
                 self._run(self._merger, None, self._gather, above)
         if close.barrier is not None:
             self._scored.note_barrier(self._newest_shared, self._tier.submit(self._server_block))
-            self.at_barrier = self._run(self._merger, None, self._copy_state, above)
+            blocks = self._saver.submit(self._copy_blocks, above, below)  # while the moments cross
+            self.at_barrier = self._run(self._merger, None, self._with_moments, blocks)
             self.poller.spawn(self._report_copied(self.at_barrier))
 
     def _start_merge(self, step: s.Step) -> None:
@@ -935,13 +949,20 @@ class Member:
         blocks = taken.weights, shared.held, shared.replica.weights
         return AtMerge(self.job, *blocks, self._gathered, unstepped, self.shard.feed.news)
 
-    def _copy_state(self, server: Future[Taken]) -> AtBarrier:
-        weights, shared = server.result().weights, self._shared.result()
-        digest = weights_digest(weights, shared.replica.weights)
-        blocks = self._in_room({"client": shared.held, "server": weights})
-        above, below = self._gathered  # by this merge
-        rounding = weights_digest(shared.held)
-        return AtBarrier(blocks["server"], above, blocks["client"], below, digest, rounding)
+    def _shared_weights(self) -> tuple[Tensor, Tensor]:
+        """Returns the shared block as offices hold it, and unrounded."""
+        return self._held(), self._shared.result().replica.weights
+
+    def _copy_blocks(
+        self, server: Future[Taken], shared: Future[tuple[Tensor, Tensor]]
+    ) -> AtBarrier:
+        weights, (held, unrounded) = server.result().weights, shared.result()
+        blocks = self._in_room({"client": held, "server": weights})
+        return AtBarrier({}, {}, blocks, weights_digest(weights, unrounded), weights_digest(held))
+
+    def _with_moments(self, copied: Future[AtBarrier]) -> AtBarrier:
+        own = copied.result()
+        return AtBarrier(*self._gathered, own.blocks, own.digest, own.rounding)  # by this merge
 
     def _state(self, replica: Replica) -> dict[str, Tensor]:
         if len(self._begin.members) == 1:  # so nothing is gathered

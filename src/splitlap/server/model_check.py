@@ -51,7 +51,7 @@ def check_optimizer(job: Job) -> None:
     from splitlap.learning.layout import Layout
     from splitlap.learning.optimizer import BlockOptimizer
     from splitlap.learning.step_size import Step
-    from splitlap.storage.contents import read_sealed, to_file
+    from splitlap.storage.tensor_files import read_sealed, to_file
 
     exact, layout = replace(job, wire=Wire(codec="fp32")), Layout(("matrix",), ((4, 6),))
     weights, *past, last = torch.randn(5, layout.size, generator=torch.Generator().manual_seed(0))

@@ -25,8 +25,8 @@ from splitlap.protocol.tier_messages import FEWEST_CONTRIBUTORS
 from splitlap.server.checksums import Summed, Term, checksum
 from splitlap.server.collective import Collective
 from splitlap.server.crossing import crossing_for
+from splitlap.server.sharded_state import gather_file, gather_parts
 from splitlap.server.stopwatch import Stopwatch
-from splitlap.storage.contents import read_sealed, to_file
 from splitlap.storage.room import Room
 
 WAITING = "waiting"  # begins every label of the sum that waits for the shared block's next step
@@ -149,7 +149,7 @@ class Replica:
         current: bool = True,
     ) -> None:
         self._job, self._collective, self._shared_width = job, collective, shared_width
-        self.stopwatch = Stopwatch()
+        self.stopwatch, self._is_current = Stopwatch(), current
         owned = owners(layout, collective.size)
         self._sizes = [sum(math.prod(layout.shapes[index]) for index in run) for run in owned]
         self._crossing = crossing_for(job, self._sizes, upgraded)
@@ -366,7 +366,7 @@ class Replica:
 
     def own_part(self) -> dict[str, Tensor]:
         """Copies this server's part of the state."""
-        return self._optimizer.state() | self._own_state()
+        return self._optimizer.state(is_lean=self._is_current) | self._own_state()
 
     def gathered_beside(self, part: dict[str, Tensor], room: Room | None) -> dict[str, Tensor]:
         """Gathers every server's `own_part` on the thread that merges, while steps go on."""
@@ -400,18 +400,12 @@ class Replica:
     def _gather_state(
         self, state: dict[str, Tensor], room: Room | None, group: Collective
     ) -> dict[str, Tensor]:
-        if group.size > 1:
-            file = np.frombuffer(to_file(state), np.uint8)
-            own = torch.from_numpy(np.pad(file, (0, -len(file) % 8)))  # to align the next rank's
-            sizes = group.exchange(
-                [torch.tensor([len(own)])] * group.size, [1] * group.size
-            ).tolist()
-            into = torch.frombuffer(room.allocate(sum(sizes)), dtype=own.dtype) if room else None
-            with self.stopwatch.timing("state"):
-                parts = group.exchange([own] * len(sizes), sizes, into).split(sizes)
-            for part in parts:
-                state |= read_sealed(cast(bytes, part.cpu().numpy().data))
-        return state
+        if group.size == 1:
+            return state
+        with self.stopwatch.timing("state"):
+            if room and self._is_current:
+                return gather_file(state, group, room)
+            return gather_parts(state, group, room)
 
     def _by_layer(self, total: Total) -> tuple[Tensor, float]:
         """Scales a merge's gradient so that each layer is divided by its own mean.

@@ -28,9 +28,10 @@ from splitlap.server.peers import Begin
 from splitlap.server.replica import WAITING
 from splitlap.server.shared_block import SharedBlock, holds_sum
 from splitlap.storage.commit import Commit, restore_mark
-from splitlap.storage.contents import Contents, read_sealed, to_file
+from splitlap.storage.contents import Contents
 from splitlap.storage.events import event_line
 from splitlap.storage.room import Room
+from splitlap.storage.tensor_files import read_sealed, to_file
 
 States = tuple[dict[str, Tensor], dict[str, Tensor]]  # of the server block, and of the shared one
 

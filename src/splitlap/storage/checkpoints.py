@@ -19,6 +19,7 @@ from typing import Annotated, TypeVar
 import msgspec
 from msgspec import Meta, Struct
 
+from splitlap import host
 from splitlap.errors import UserError
 from splitlap.protocol.lifecycle.retention import Holding, may_delete
 from splitlap.protocol.lifecycle.state import JOB_FILE as JOB_FILE
@@ -26,8 +27,8 @@ from splitlap.protocol.lifecycle.state import RECORD_FILE as RECORD_FILE
 from splitlap.protocol.lifecycle.state import Digest, Number
 from splitlap.protocol.lifecycle.state import Reference as Reference
 from splitlap.protocol.lifecycle.state import copy_name as copy_name
-from splitlap.storage.files import make_folder, sync_folder, write_file
-from splitlap.storage.room import Allocate, on_heap
+from splitlap.storage.files import make_folder, replacing, sync_folder
+from splitlap.storage.room import Allocate, is_mapped, on_heap
 
 FORMAT = 3  # the one that is written; every earlier one is read
 MANIFEST = "manifest.json"
@@ -203,7 +204,7 @@ class CheckpointStore:
         shutil.rmtree(copy, ignore_errors=True)  # a damaged one, whose space may be needed
         partial = Path(tempfile.mkdtemp(dir=self.folder, prefix=PARTIAL))
         try:
-            _side_by_side(lambda name: write_file(partial / name, files[name]), files)
+            _side_by_side(lambda name: _write(partial / name, files[name]), files)
             partial.rename(copy)
             sync_folder(self.folder)
         except OSError:
@@ -211,6 +212,12 @@ class CheckpointStore:
             raise
         finally:
             shutil.rmtree(partial, ignore_errors=True)
+
+
+def _write(path: Path, data: bytes) -> None:
+    with replacing(path) as file:
+        written = host.write_uncached(file.fileno(), data) if is_mapped(data) else 0
+        file.write(memoryview(data)[written:])
 
 
 def _listing(data: bytes) -> Listing:

@@ -103,10 +103,11 @@ def from_etcd(value: bytes) -> bytes:
     return zlib.decompress(value.removeprefix(PACKED)) if value.startswith(PACKED) else value
 
 
-def from_moments(state: Mapping[str, T], split: Callable[[T], dict[str, T]]) -> dict[str, T]:
+def from_moments(state: dict[str, T], split: Callable[[T], dict[str, T]]) -> dict[str, T]:
     """Reads an optimizer's state, giving each tensor of the block its part of a flat moment."""
-    named = dict(state)
-    for key in named.keys() & {"momentum", "variance"}:
+    flat = state.keys() & {"momentum", "variance"}
+    named = dict(state) if flat else state
+    for key in flat:
         named |= {f"{name}/{key}": part for name, part in split(named.pop(key)).items()}
     return named
 

@@ -38,6 +38,11 @@ def on_heap(_size: int) -> Buffer:
     return io.BytesIO()
 
 
+def is_mapped(data: bytes) -> bool:
+    """Tells whether it is in a buffer from a `Room`."""
+    return isinstance(memoryview(data).obj, MappedBuffer)
+
+
 class Room:
     """Gives buffers to any thread. Their bytes are free again once nothing refers to them."""
 

@@ -76,6 +76,23 @@ def sync(path: Path) -> None:
         os.close(descriptor)
 
 
+def write_uncached(descriptor: int, data: bytes) -> int:
+    """Writes whole pages past the kernel's cache, and returns how many bytes the disk took so.
+
+    New pages for the cache cost a virtual machine several times what its disk does.
+    """
+    flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
+    try:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
+        return os.write(descriptor, memoryview(data)[: len(data) - len(data) % mmap.PAGESIZE])
+    except OSError as error:
+        if error.errno != errno.EINVAL:  # from a file system that cannot
+            raise
+        return 0
+    finally:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
+
+
 def replace(source: Path, target: Path) -> None:
     """Renames in one step, although somebody may be reading either file."""
     os.replace(source, target)

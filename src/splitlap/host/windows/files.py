@@ -125,6 +125,11 @@ def sync(path: Path) -> None:
             os.fsync(file.fileno())
 
 
+def write_uncached(descriptor: int, data: bytes) -> int:
+    """Takes none. Only servers have files that are worth it."""
+    return 0
+
+
 def replace(source: Path, target: Path) -> None:
     """A reader, such as a virus scanner, holds a file for a moment."""
     flags = win32file.MOVEFILE_REPLACE_EXISTING | win32file.MOVEFILE_WRITE_THROUGH
