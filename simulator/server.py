@@ -21,6 +21,7 @@ from splitlap.protocol.messages import Block
 from splitlap.protocol.outage import knows_roster
 from splitlap.protocol.salvage import Unsaved
 from splitlap.protocol.shard.kept import Kept
+from splitlap.protocol.tier_messages import Report
 
 DIAL_SECONDS = 2.0
 PROBE_SECONDS = 1.5
@@ -271,6 +272,8 @@ class Server:
         self.tell_rules(self.rules.lost, server, reason)
 
     def _to_leader(self, leader: str, message: object) -> None:
+        if isinstance(message, Report):
+            self.rules.reported(message.load)
         if leader == self.name:
             self._from_server(leader, message)
         else:
@@ -423,10 +426,8 @@ class Server:
             self._arrive(generation, True)
 
         before = self.commit
-        wait = 0 if before.running else before.score_in_seconds
-        wait = salvage.offer.score_in_seconds if salvage else wait
         changes = {"generation": before.generation + 1, "leader": self.name, "running": True}
-        self.swap(begin, **changes, score_in_seconds=wait)
+        self.swap(begin, **changes)
 
     def _has_failed(self, members: list[str]) -> bool:
         """Tells whether the last generation did, or has lost a server that this one could miss."""

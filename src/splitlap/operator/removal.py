@@ -19,7 +19,7 @@ from splitlap.learning.start import base_card
 from splitlap.operator import control, holdings
 from splitlap.operator.ancestry import ledger_if_needed
 from splitlap.operator.delivery import given_folder
-from splitlap.operator.lineage import Export, Submitted, noted_exports, noted_jobs
+from splitlap.operator.lineage import Export, Submitted, noted_exports, noted_jobs, notes_of
 from splitlap.operator.opening import commanding, is_run, require_current
 from splitlap.operator.status import read_status
 from splitlap.protocol.removal import among, inherited, own_teachers
@@ -30,6 +30,7 @@ from splitlap.storage.roster import Removal
 from splitlap.wire.transfer import FILES_FOLDER
 
 START_KEYS = "start_digest", "start_rank", "start_is_export", "start_taught", "start_text"
+LINEAGE_KEYS = "start_offices", "start_recited"
 TO_SUBMIT = "`splitlap submit` a job that starts from a model which it did not teach."
 
 
@@ -134,7 +135,8 @@ def retrain(folder: Path, findings: Findings) -> None:
         )
     # The kept adapter has neither its card nor its tokenizer, so its job's word on those stands.
     checked = check_new_job(job, base)[0]
-    job = replace(checked, model=replace(job.model, start_offices=checked.model.start_offices))
+    lineage = {key: getattr(checked.model, key) for key in LINEAGE_KEYS}
+    job = replace(checked, model=replace(job.model, **lineage))
     if last.commit.final is None:
         control.request_stop(folder)
     control.submit(folder, job, base, bool(given))
@@ -166,6 +168,13 @@ def _clean_start(
         if not among(removed, inherited(each.job, each.commit)):
             return Clean(each.job.model, each.commit.model)
     clean = Clean(Model(last.job.model.name, revision=last.job.model.revision), last.commit.model)
+    made_by = {
+        x.job for x in notes_of(folder, _folder(folder, clean)) if among(removed, x.teachers)
+    }
+    for each in jobs:  # its base is an export of this cluster, which may have lost its card
+        number = job_number(each.commit.job)
+        if number in made_by and number < job_number(last.commit.job):
+            return _clean_start(folder, each, jobs, removed)
     while (facts := _card(folder, clean)) and among(removed, facts.teachers):
         # The base is a merged export that the office taught, so its own job's start is next.
         made_from = facts.fingerprint, facts.settings.get("model.start_digest")
@@ -177,8 +186,11 @@ def _clean_start(
 
 
 def _card(folder: Path, base: Clean) -> Provenance | None:
-    job = Job(base.model)
-    return base_card(job, given_folder(folder, base.fingerprint) or base_folder(job))
+    return base_card(Job(base.model), _folder(folder, base))
+
+
+def _folder(folder: Path, base: Clean) -> Path:
+    return given_folder(folder, base.fingerprint) or base_folder(Job(base.model))
 
 
 def _with_ancestors(last: KeptJob, jobs: Sequence[KeptJob]) -> list[KeptJob]:
@@ -196,7 +208,7 @@ def _with_ancestors(last: KeptJob, jobs: Sequence[KeptJob]) -> list[KeptJob]:
 
 def _again(job: Job, clean: Model, folder: Path) -> Job:
     """Returns the job with that base and start, and to teach every office's whole text."""
-    start = {key: getattr(clean, key) for key in ("name", "revision", *START_KEYS, "start_offices")}
+    start = {key: getattr(clean, key) for key in ("name", "revision", *START_KEYS, *LINEAGE_KEYS)}
     adapter = folder.resolve() / FILES_FOLDER / clean.start_digest if clean.start_digest else None
     if adapter and not has_digest(adapter.name, adapter):
         raise UserError(f"{adapter}, the newest clean ancestor, is damaged or gone. {TO_SUBMIT}")

@@ -47,13 +47,12 @@ LOSS_GAP_SECONDS = 10
 
 def waiting_status(job: Job, commit: Commit, notice: str) -> Status:
     """Builds the status of a job in which no generation can begin."""
-    return Status(
-        mode=job.train.mode,
+    return replace(
+        commit.at_rest(job),
         notice=notice,
         generation=commit.generation,
         rollbacks=commit.rollbacks,
         salvages=commit.salvages,
-        checkpoint=commit.start.number if commit.start else 0,
     )
 
 
@@ -123,17 +122,18 @@ async def open_generation(
     servers, shape = watch.roster.servers, (engine.shape.width, engine.shape.client.size)
     if not servers.keys() >= set(members):
         raise GenerationOver("a server has been revoked")
-    mark, is_same = secrets.randbits(48), job == start.job
+    mark = secrets.randbits(48)
     offer = salvage.offer if salvage else None
     rollback = watch.own_commit.running and not salvage
-    step = Open(tuple(members), engine.fingerprint, shape, is_same, mark, time.time(), offer)
+    step = Open(tuple(members), engine.fingerprint, shape, mark, time.time(), offer)
     await watch.apply(replace(step, follows_defect=bool(defect)))
     commit, addresses = watch.own_commit, {name: servers[name] for name in members}
     restore = restore_mark(commit.restores, commit.generation)
     past = rollback, commit.marks, restore
     upgraded = watch.server.upgraded.is_set()
     begin = Begin(commit.generation, job, addresses, commit.start, *past, upgraded=upgraded)
-    begin = replace(begin, current=watch.server.current.is_set())
+    is_round = bool(commit.updated(start.record).history.rounds.pupils)
+    begin = replace(begin, current=watch.server.current.is_set(), is_round=is_round)
     return replace(begin, salvage=salvage, next_checkpoint=commit.next_checkpoint)
 
 
@@ -148,6 +148,7 @@ def _save(kept: Kept, job: Job, record: Record, history: History, pinned: Iterab
         model=record.handover(history),
         teachers=frozenset(in_ledger(record)),
         recitals=history.recital_counts,
+        size=(record.saved, record.tokens_saved),
     )
 
 
@@ -182,7 +183,7 @@ class Committer:
             list(begin.members),
             watch.own_commit.model,
             time.monotonic(),
-            watch.own_commit.score_in_seconds,
+            begin.job != start.job or watch.own_commit.is_unjudged,
             begin.rollback,
             watch.own_commit.gathers,
             watch.own_commit.gathered_seconds,
@@ -327,7 +328,7 @@ class Committer:
         elif found := self._found or await self._find_again(2 * CENSUS_SECONDS):
             close = endings.after_finding(found, leader.history, leader.measures.record)
         else:
-            close = Close(effect.history, effect.start, effect.preferred, effect.score_in_seconds)
+            close = Close(effect.history, effect.start, effect.preferred)
             close = replace(close, is_doubted=effect.is_doubted, is_unscored=effect.is_unscored)
             if effect.ending != "regroup":
                 await prune_everywhere(self.watch, self.copies)

@@ -10,6 +10,9 @@ office in turn, since an answer can go within four steps. See journal/crew.md an
 An anchor's target is made once, from the weights that its office left: its *teacher*. A crowd may
 leave at once, so a target is made only when it is drawn, for each anchor that ran, or on a server
 that has nothing else to do.
+
+An answer may be right at odds of a third, and would be lost if it were held to those. So where an
+office has found its vouched answers right, they are held to the teacher's first choice.
 """
 
 from collections import defaultdict, deque
@@ -44,6 +47,7 @@ class StandIns:
         self.core, self.anchors, self.pipeline, self.merges = core, anchors, pipeline, merges
         self.held: dict[str, float] = {}  # as in the last Close
         self._pupils: frozenset[str] = frozenset()  # likewise
+        self._learnt: frozenset[str] = frozenset()  # likewise
         self._teachers: dict[str, int] = {}  # the version of each one's
         self._targets_earned = 0  # in this version, by anchors that already had theirs
         self._draws: list[Draw] = []
@@ -64,6 +68,7 @@ class StandIns:
         newly_idle |= close.held.keys() & self._pupils - close.pupils
         self.anchors.have_taught.clear()
         self.held, self._pupils, self._targets_earned = close.held, close.pupils, 0
+        self._learnt = close.learnt
         self._drifts = {x: d for x, d in self._drifts.items() if x not in newly_idle}
         usable = {x: self._usable(x, x in close.pupils) for x in close.held}
         usable = {office: anchors for office, anchors in usable.items() if anchors}
@@ -94,7 +99,7 @@ class StandIns:
     def due(self) -> int:
         """Counts the passes that would be lost if the version closed now."""
         running = (each.version for each in self._running if isinstance(each, AnchorPass))
-        last = self.pipeline.version - self.pipeline.max_lag
+        last = self.pipeline.version - self.pipeline.anchors_lag
         return [*running, *(each.version for each in self._draws)].count(last)
 
     def versions_in_use(self) -> set[int]:
@@ -106,6 +111,7 @@ class StandIns:
         """Starts a pass that a version needs, or else a target that a later version may."""
         task = self._next_drawn()
         may_add = is_training and (has_time or self._targets_earned > 0)
+        may_add = may_add and not self.pipeline.is_awaited(self._running)
         while task is None and may_add and self._untargeted:
             if task := self._target_pass(*self._untargeted.popleft()):
                 self._targets_earned -= 1
@@ -150,7 +156,7 @@ class StandIns:
         return min(1, task.weight) if task.anchor.is_chat else task.weight
 
     def _is_in_time(self, version: int) -> bool:
-        return ledger.is_fresh(version, self.pipeline.version, self.pipeline.max_lag)
+        return ledger.is_fresh(version, self.pipeline.version, self.pipeline.anchors_lag)
 
     def _is_kept(self, office: str, anchor: Anchor) -> bool:
         sample = self.anchors.kept.samples.get(office)
@@ -185,20 +191,22 @@ class StandIns:
         ]
 
     def _pick(self, anchors: list[Anchor]) -> Anchor:
-        """An office's prose, its chats and its lessons get equal odds, however many each has."""
+        """An office's prose, chats, vouched chats and lessons get equal odds, however many."""
         kinds = defaultdict(list)
         for each in anchors:
-            kinds[each.is_chat, ledger.is_round(each.seq or 0)].append(each)
+            kinds[each.is_chat, bool(each.vouched), ledger.is_round(each.seq or 0)].append(each)
         return self._random.choice(self._random.choice([*kinds.values()]))
 
     def _next_drawn(self) -> AnchorPass | TargetPass | None:
-        version = self.pipeline.weights_version
+        pipeline = self.pipeline
+        version = pipeline.weights_version
         for at, draw in enumerate(self._draws):
             if task := self._target_pass(draw.office, draw.anchor):
                 return task
-            if draw.anchor.target and self._is_in_time(version):
+            if draw.anchor.target and ledger.is_fresh(version, pipeline.version, pipeline.max_lag):
                 del self._draws[at]
-                return AnchorPass(draw.office, draw.anchor, version, draw.weight)
+                firm = draw.anchor.vouched if draw.office in self._learnt else b""
+                return AnchorPass(draw.office, draw.anchor, version, draw.weight, firm)
         return None
 
     def _target_pass(self, office: str, anchor: Anchor) -> TargetPass | None:
