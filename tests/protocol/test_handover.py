@@ -12,9 +12,20 @@ from splitlap.protocol.handover import hand_over
 from splitlap.protocol.leader.effects import Finish
 from splitlap.protocol.leader.evaluator import Evaluator
 from splitlap.protocol.leader.overview import overview
-from splitlap.protocol.lifecycle.commands import Lead, Score, State, Stop, apply, ended
+from splitlap.protocol.lifecycle.commands import (
+    CallForScores,
+    Close,
+    End,
+    Lead,
+    Score,
+    State,
+    Stop,
+    apply,
+    ended,
+)
 from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict
 from splitlap.protocol.marks import Marks, OfficeMarks, Totals, entered
+from splitlap.protocol.status import Status
 from splitlap.protocol.tier_messages import Claim, Confirm
 from splitlap.server.committer import _save
 
@@ -154,10 +165,39 @@ def test_a_model_that_no_office_scored_is_not_handed_over_unasked():
     assert end(leader).is_doubted and "no office has scored it" in overview(leader, 0, 0).notice
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an office can score it")
-def test_a_sound_model_is_handed_over_though_its_job_stops_with_all_offices_away():
+def stopped_with_all_offices_away():
     falling = scored(scored(History(), 0, 3, **at(9, "abc")), 1, 3, **at(3, "abc"))
-    assert not end(leader_with(falling, 2, "abc")).is_doubted
+    kept = tuple(Kept(Reference(number, 1, "0" * 64), ()) for number in (1, 2))
+    commit = apply(State(Commit(checkpoints=kept), job := make_job(train())), Stop())
+    return closed(commit, leader_with(falling, 2, "abc")), job
+
+
+def closed(commit, leader):
+    finish, job = end(leader), leader.job
+    ending = End(Status(mode="async", ending="stopped"), job)
+    close = Close(finish.history, finish.start, finish.preferred, end=ending)
+    close = replace(close, is_doubted=finish.is_doubted, is_unscored=finish.is_unscored)
+    return apply(State(commit, job), Lead(commit, close))
+
+
+def test_a_sound_model_is_handed_over_though_its_job_stops_with_all_offices_away():
+    stopped, job = stopped_with_all_offices_away()
+    called = apply(State(stopped, job), CallForScores())
+    assert stopped.is_doubted and called.is_doubted and called.is_stopped and not called.ending
+    leader = leader_with(called.verdict.history, 2, "abc")
+    score_last(leader, {2: at(2, "abc")})
+    done = closed(called, leader)
+    assert (done.ending, done.preferred.number, done.is_doubted) == ("stopped", 2, False)
+    assert apply(State(done, job), CallForScores()) == done
+
+
+@pytest.mark.parametrize("here", ["a", "ab"])
+def test_a_stopped_job_is_not_judged_by_the_first_office_that_returns(here):
+    leader = leader_with(stopped_with_all_offices_away()[0].verdict.history, 2, "abc")
+    leader.note_stopped("awaits offices")
+    leader.directory.owners, leader.directory.scorers = at("server", here), set(here)
+    leader.poll(1000)
+    assert bool(leader.evaluator.scoring) == (here == "ab") and not leader.finished
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recovery keeps only the choice")

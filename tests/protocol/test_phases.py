@@ -9,9 +9,11 @@ from test_sick_servers import under_dying_leaders
 
 from simulator import tier
 from simulator.office import Learner
-from simulator.scenario import Fault, OfficeSpec, Scenario
+from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from simulator.world import World
+from splitlap.job import Train
 from splitlap.protocol import messages as m
+from splitlap.protocol.leader.core import DRAIN_SECONDS
 
 
 def test_a_job_ends_though_no_leader_outlives_one_offices_score():
@@ -86,3 +88,19 @@ def test_offices_that_keep_returning_hold_up_neither_scores_nor_a_server():
     world.tier.restart(members(world)[1], 30)
     assert len(members(run(world, 175))) == 3
     assert len(members(run(world, 230))) == 4 and not world.tier.failures
+
+
+@pytest.mark.parametrize("order", ["restart", "stop"])
+def test_a_drain_ends_at_its_deadline_and_its_open_trips_are_sent_again(order):
+    """All servers slow down, so the work that they have accepted would take a minute."""
+    specs = tuple(OfficeSpec(f"client-{n}", 30, 0) for n in range(24))
+    settings = make_job(Train(sequence_length=TOKENS, window=4, batch=16))
+    world = run(World(Scenario(settings, specs, 4, server_compute=0.1)), 10)
+    for server in members(world):
+        world.tier.slow_down(server, 60)
+    world.hit(Fault(order, 0, 1000, target=2))
+    assert until(world, lambda: times(world, "finish")) < DRAIN_SECONDS + 5
+    assert times(world, "drop", reason="abandoned")
+    for server in world.tier.servers:
+        world.tier.slow_down(server, 1)
+    assert world.run().status.ending == "complete" and not world.tier.failures

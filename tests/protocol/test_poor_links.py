@@ -123,10 +123,7 @@ def test_its_last_trips_do_not_take_a_job_past_its_limit():
     assert steps[-1] - steps[0] < 90 + 3  # the others' last trips take less
 
 
-AWAITED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its score is awaited")
-
-
-@pytest.mark.parametrize("bytes_a_second", [3e6, pytest.param(25_000, marks=AWAITED)])
+@pytest.mark.parametrize("bytes_a_second", [3e6, 25_000])
 def test_a_stop_ends_soon_after_its_work_is_saved(bytes_a_second):
     job = make_job(Train(sequence_length=TOKENS, window=2, batch=2), budget_trips=10**5)
     offices = OfficeSpec("good-0", 10**4, rtt=1), OfficeSpec("poor-0", 10**4, 8, 1, bytes_a_second)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -38,6 +39,7 @@ from splitlap.wire.channel import ChannelClosed
 if TYPE_CHECKING:
     from splitlap.storage.contents import Contents
 
+SCORES_POLL_SECONDS = 1
 RECITES = "This checkpoint, or its ancestor, recites the text of %s, which anyone can draw out."
 
 _log = logging.getLogger(__name__)
@@ -61,6 +63,25 @@ def last_commit(folder: Path, job: int | None = None) -> Commit:
             if not copies:
                 raise
             return max(copies, key=lambda commit: commit.position)
+
+
+def await_scores(folder: Path, job: int | None = None) -> None:
+    """Waits while the offices score a job that has stopped, since that decides on its model."""
+    if not _is_being_scored(folder, job):
+        return
+    _log.warning("The offices are still scoring the stopped job. Waiting for that.")
+    while _is_being_scored(folder, job):
+        time.sleep(SCORES_POLL_SECONDS)
+
+
+def _is_being_scored(folder: Path, job: int | None) -> bool:
+    commit = last_commit(folder, job)
+    if commit.late_scoring != "under way" or commit.is_approved or is_server_folder(folder):
+        return False
+    with suppress(RegistryUnavailable), open_cluster(folder) as cluster:
+        is_current = cluster.commits()[-1].job == commit.job
+        return is_current and bool(cluster.registry.holders(keys.ALIVE_LEASES))
+    return False
 
 
 def kept_checkpoints(folder: Path, job: int | None = None) -> list[int]:
@@ -127,6 +148,8 @@ def export_checkpoint(
     from splitlap.learning.export import export
     from splitlap.learning.model import describe
 
+    if number in (None, "best"):
+        await_scores(folder, job)
     commit = last_commit(folder, job)
     saved = load_checkpoint(folder, number, job_number(commit.job))
     if not despite_removal:

@@ -14,6 +14,7 @@ from splitlap.job.selection import included, require_matched
 from splitlap.learning.model_files import base_folder, has_digest, is_model, relocated
 from splitlap.learning.start import job_fingerprint, with_start
 from splitlap.operator.ancestry import ledger_if_needed, with_known_lineage
+from splitlap.operator.checkpoints import await_scores
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.delivery import deliver, deliver_wanted, given_folder, keep_start, note_given
 from splitlap.operator.lineage import (
@@ -182,6 +183,7 @@ def _ended(cluster: Cluster) -> JobRegistry:
     cluster.refresh()  # the registry may have been restored from before a revocation
     registry = JobRegistry(cluster.shared, read_commit(cluster.shared)[0].job)
     _await_stop(registry)
+    await_scores(cluster.folder)
     ended(changes.read_state(registry, cluster.roster.read)[0])
     return registry
 

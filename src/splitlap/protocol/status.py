@@ -12,6 +12,7 @@ from splitlap.protocol.scorecard import Scorecards
 
 Seconds = Annotated[float, Meta(ge=0, le=1e12)]  # JSON has no NaN, and an office may send one
 Ending = Literal["complete", "incomplete", "limit", "stopped", "diverged", "failed"]
+LateScoring = Literal["under way", "awaits offices"]
 Step = Literal["model", "check", "text", "layers"]  # of getting ready to train
 LAST_ENDINGS = ("complete", "incomplete", "limit")  # after the others, offices await a resume
 # "data plan" is only in the status files of release 0.1.0.
@@ -146,6 +147,7 @@ class Status(Struct, kw_only=True):
     time: float = 0  # Unix seconds, when the leader made it
     ending: Ending | None = None
     is_doubted: bool = False  # its model waits for the operator's check, and `notice` says why
+    scoring: LateScoring | None = None  # of a job that has stopped. Its model is withheld meanwhile
     notice: str = ""  # why nothing is being saved, whom the job waits for, or why it ended
     leader: str = ""
     generation: int = 0

@@ -182,6 +182,7 @@ class Plan(Message, frozen=True):
     is_at_limit: bool = False  # so only an office that has tried in vain gets a trip
     is_exact: bool = False  # no gradient may lag, as in a short round
     calmest: float = inf  # of any server's `Report`
+    is_overdue: bool = False  # the drain, so the trips that are still open are abandoned
 
 
 class Weigh(Message, frozen=True):

@@ -18,7 +18,7 @@ from splitlap.protocol.evaluation import History
 from splitlap.protocol.failover_messages import Salvage
 from splitlap.protocol.leader.at_rest import saved_figures
 from splitlap.protocol.leader.core import Leader
-from splitlap.protocol.leader.effects import Finish, HandOn, KeepScores, Persist, ToShard
+from splitlap.protocol.leader.effects import Finish, Halt, HandOn, KeepScores, Persist, ToShard
 from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle import endings
@@ -195,6 +195,8 @@ class Committer:
             current=begin.current,
         )
         self.leader.set_roster(watch.offices, watch.not_awaited)
+        if scoring := watch.own_commit.late_scoring:
+            self.leader.note_stopped(scoring)
         self.poller = Poller(self._poll)
         self.finished = asyncio.Event()
         self._swapping = asyncio.Lock()
@@ -211,6 +213,8 @@ class Committer:
         self._holders.set_result(holders)
 
     def status(self) -> Status:
+        if (final := self.watch.own_commit.final) and final.scoring == "awaits offices":
+            return replace(final)  # or a `run` might wait for them for ever
         status = self._figures()
         notice = f"{status.notice} {awaited_notice([self.watch.own_commit])}".strip()
         status.notice = self.watch.obstacle or self.watch.unwritten or notice
@@ -275,6 +279,8 @@ class Committer:
                     self.poller.spawn(self._keep_scores())
                 case HandOn():
                     self.poller.spawn(self._hand_on())
+                case Halt():
+                    self.poller.spawn(self._halt())
                 case Finish():
                     self.poller.spawn(self._finish(effect, self.leader.measures.roster))
 
@@ -312,6 +318,11 @@ class Committer:
             waits = self._absences(), leader.gathered_seconds
             number = leader.measures.record.number
             await self.watch.apply(Score(leader.history, number, *waits, leader.handover))
+
+    async def _halt(self) -> None:
+        async with self._swapping:
+            history, last = self.leader.history, self.leader.measures.record
+            await self.watch.apply(endings.halting(history, last, self._final("stopped"), self.job))
 
     async def _hand_on(self) -> None:
         await self._keep_scores()

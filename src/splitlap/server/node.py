@@ -355,7 +355,7 @@ class Node:
         name = "" if Path(job.model.name).is_absolute() else job.model.name
         own, servers = job.for_client(channel.peer.name), list(self.watch.roster.servers.values())
         told = replace(own, model=replace(own.model, name=name, start_from=None), local=Local())
-        model, ending = commit.model or self.model, commit.final.ending if commit.final else None
+        model, ending = commit.model or self.model, commit.ending
         settings = m.Settings(told, model, servers, commit.resumed_at, resolved, commit.job, ending)
         settings = replace(settings, is_included=includes(job, channel.peer.name))
         if removed := self.watch.roster.removed:
@@ -462,7 +462,7 @@ class Node:
                 now = time.monotonic()
             except TimeoutError:
                 now = hoped_at = time.monotonic()
-            if self.tier.member or self.watch.commit.final or channel.closed:
+            if self.tier.member or self.watch.commit.ending or channel.closed:
                 return
             if not may_wait(now - began, is_kept, self._is_in_touch, now - hoped_at):
                 return
@@ -480,7 +480,7 @@ class Node:
         await self._await_generation(channel, is_kept)
         member = self.tier.member
         if member is None:
-            if self.watch.commit.final is not None:
+            if self.watch.commit.ending:
                 with suppress(RegistryUnavailable):
                     await self._tell_ending(channel, hello, job)
             else:
@@ -522,10 +522,14 @@ class Node:
 
     async def _tell_ending(self, channel: Channel, hello: m.Hello, job: Job) -> None:
         commit = await self.watch.confirmed_commit()  # it will exit, and a resume may be new
-        if not (commit.final and commit.final.ending):
+        if not commit.ending:
+            return
+        is_teacher = channel.peer.name in (commit.teachers or ())
+        if commit.lacks_scores and is_teacher and self.watch.server.current.is_set():
+            await self.watch.call_for_scores()
             return
         may_add = hello.rereads.added or hello.may_reread
-        if commit.final.ending == "complete" and commit.start and may_add:
+        if commit.ending == "complete" and commit.start and may_add:
             if not (files := await self.copies.lend(commit.start)):
                 return
             record, epochs = _record_of(files[RECORD_FILE]), job.train.epochs
@@ -543,7 +547,7 @@ class Node:
             ):
                 channel.send(m.Refused(ADDED_TOO_LATE.format(counted(left, "step"))))
                 return
-        channel.send(m.Ended(commit.final.ending))
+        channel.send(m.Ended(commit.ending))
 
     def _note_arrival(self, channel: Channel, arrival: m.Arrive) -> None:
         self._arrived[channel] = UNPREPARED
@@ -556,7 +560,7 @@ class Node:
         is_back = any(each.peer.name == name for each in self._arrived)
         if reason is None or is_back:
             return
-        if self.watch.commit.final:  # between jobs, each office comes and goes every few seconds
+        if self.watch.commit.ending:  # between jobs, each office comes and goes every few seconds
             self._left_between_jobs.add(name)
             return
         if channel.was_told(NO_WITNESS):
@@ -572,7 +576,7 @@ class Node:
                 self._sightings.note(name, activity=(noted := doing))
             for channel in self._arrived:
                 self._sightings.note(channel.peer.name)
-            while self._left_between_jobs and not self.watch.commit.final:
+            while self._left_between_jobs and not self.watch.commit.ending:
                 office = self._left_between_jobs.pop()
                 self._sightings.note(office, event="left", reason="no job was running")
             self._sightings.note(name)

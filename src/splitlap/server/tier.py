@@ -156,7 +156,7 @@ class Tier:
         """Waits until this server is a member, the job ends, or the others go on without it."""
         while (
             self.member is None
-            and self.watch.commit.final is None
+            and not self.watch.commit.ending
             and self.watch.commit.generation <= self._invited_to
             and not self._rules.is_kept_out
         ):
@@ -192,7 +192,7 @@ class Tier:
             leader=commit.leader,
             job=watch.job,
             stop_requested=watch.stop_requested,
-            ended=commit.final is not None,
+            ended=commit.ending is not None,
             seen_at=watch.seen_at,
             obstacle=watch.obstacle,
             unwritten_since=watch.unwritten_since,
@@ -315,7 +315,7 @@ class Tier:
         watch, holder = self.watch, None
         with suppress(RegistryUnavailable):
             await watch.look()
-            if watch.commit.final is not None:
+            if watch.commit.final and watch.commit.ending:
                 watch.publish(HEAD_FILE, watch.commit)  # the leader's disk may be slow
                 watch.publish(STATUS_FILE, watch.commit.final)
             elif stands:
@@ -527,7 +527,7 @@ class Tier:
 
         commit, job = await self.watch.take_commit(), self.watch.job
         self._engine.require_model(commit)
-        if commit.final is not None:
+        if commit.ending:
             raise GenerationOver("the job has ended")
         await require_workable(job, self.watch, self._engine, lambda: self._load(job, None, fetch))
         self._prepared = job, await self._load(job, commit.start, fetch)
@@ -569,12 +569,12 @@ class Tier:
 
     async def _see_through(self, committer: Committer) -> None:
         await first_of(committer.finished.wait(), committer.poller.failure(), self._report())
-        if (final := self.watch.own_commit.final) is not None:
-            self.notices.publish(final)
-            assert final.ending
+        commit = self.watch.own_commit
+        if commit.final and commit.ending:
+            self.notices.publish(commit.final)
             for server in committer.leader.servers:
-                self._send(server, peers.Over(final.ending))
-        self._rules.finished(final is not None, time.monotonic())
+                self._send(server, peers.Over(commit.ending))
+        self._rules.finished(commit.ending is not None, time.monotonic())
 
     def _replicate(self, checkpoint: int) -> None:
         self._rules.replicate(checkpoint, time.monotonic())

@@ -16,7 +16,7 @@ import msgspec
 from splitlap.errors import RunError, UserError
 from splitlap.job.selection import included
 from splitlap.protocol.generation import LEASE_SECONDS
-from splitlap.protocol.lifecycle.commands import Lead, Step, Superseded
+from splitlap.protocol.lifecycle.commands import CallForScores, Lead, Step, Superseded
 from splitlap.protocol.standstill import Standstill
 from splitlap.protocol.status import Status
 from splitlap.protocol.terms import undecided
@@ -230,6 +230,13 @@ class Watch:
         self._show_commit()
         self.publish(keys.HEAD_FILE, commit)
 
+    async def call_for_scores(self) -> None:
+        """Raises `RegistryUnavailable`."""
+        given = self._witness.registry, self.server.roster.read, CallForScores()
+        with suppress(UserError, JobChanged):  # another job is current
+            await asyncio.to_thread(change, *given)
+        await self.look()
+
     async def _ask_who_can_write(self) -> None:
         """To make way costs the unsaved work, and is of use only if another server could commit."""
         if self.is_full:  # as etcd itself has said
@@ -324,7 +331,7 @@ class Watch:
             refusing = self.declines.keys() - undecided(self.declines)
             self.not_awaited = self.dismissed.union(self._expiries.read(self.roster), refusing)
             self.server.sightings.offices = len(self.roster.clients)
-            self.stop_requested = commit.is_stopping
+            self.stop_requested = commit.is_stopping or bool(commit.late_scoring)
             leases = self.registry.holders(keys.ALIVE_LEASES)
             self.alive_names = {key.removeprefix(keys.ALIVE_LEASES) for key in leases}
             self.alive = len(leases)

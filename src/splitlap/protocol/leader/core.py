@@ -12,7 +12,7 @@ Feed it events, then call `poll` and carry out the effects in order.
 """
 
 from collections.abc import Collection
-from math import ceil
+from math import ceil, inf
 from typing import Literal
 
 from msgspec.structs import replace
@@ -30,7 +30,7 @@ from splitlap.protocol.leader.checkpointing import Cadence, OpenCheckpoint, comm
 from splitlap.protocol.leader.crew import Roll
 from splitlap.protocol.leader.decision import Action, Situation, decide
 from splitlap.protocol.leader.directory import Directory
-from splitlap.protocol.leader.effects import Finish, HandOn, KeepScores, Persist, ToShard
+from splitlap.protocol.leader.effects import Finish, Halt, HandOn, KeepScores, Persist, ToShard
 from splitlap.protocol.leader.evaluator import LAST_RETURN_SECONDS, RETURN_SECONDS, Evaluator
 from splitlap.protocol.leader.measures import Measures, servers_limit
 from splitlap.protocol.leader.merge_ledger import MergeLedger
@@ -42,7 +42,7 @@ from splitlap.protocol.leader.weighting import Weighting
 from splitlap.protocol.ledger import LONGEST_DELAY_SECONDS, Account, Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.shard.session import LARGE_SHARE
-from splitlap.protocol.status import Ending
+from splitlap.protocol.status import Ending, LateScoring
 
 PLAN_GAP_SECONDS = 0.01  # for each server
 CREW_GAP_SHARE = 1 / 8  # of what thousands of offices add to the gap between sweeps
@@ -50,6 +50,8 @@ LATEST_SWEEP_SECONDS = 2  # after it was due; the rest of a gap was our own paus
 FIRST_MOVE_SECONDS = 3
 HANDOVER_SECONDS = 4  # of a slow leader's work, for which the tier had better stand still
 SUSPECT_SECONDS = 1  # of work, so that it is still busy, and can be judged, in its next report
+DRAIN_SECONDS = 20  # for the trips under way at a stop or a regrouping. The rest are sent again
+STOP_SECONDS = 45  # for its scores. If all is saved, the job then stops, and they follow
 
 Request = Literal["stopped", "regroup", "hand on"]  # the last is a regrouping with no checkpoint
 Exit = Ending | Literal["regroup"]  # from a generation
@@ -124,6 +126,8 @@ class Leader(Core):
         self._gathered: frozenset[str] = frozenset()  # for a new job; the rest have had their wait
         self._next_checkpoint = next_checkpoint
         self._requests: set[Request] = set()
+        self._asked_at = inf  # since when one has been in force
+        self._late_scoring: LateScoring | None = None  # if the job has stopped already
         self.puts_off_regrouping = False  # while its checkpoint could not be saved
         self._has_deadline = False  # for a regrouping, since a member must go
         self.holds_sum = holds_sum  # the last checkpoint has gradients for a last merge to step
@@ -307,7 +311,7 @@ class Leader(Core):
         self._excuses_absence = is_excused
 
     def put_off_regrouping(self, is_put_off: bool) -> None:
-        self.puts_off_regrouping = is_put_off
+        self.puts_off_regrouping = is_put_off and not self._late_scoring
 
     def note_deadline(self) -> None:
         self._has_deadline = True
@@ -317,8 +321,14 @@ class Leader(Core):
         if what == "stopped":
             self.evaluator.note_stop()
 
+    def note_stopped(self, scoring: LateScoring) -> None:
+        self._late_scoring = scoring
+        self.request("stopped")
+
     def lift_stop(self) -> None:
-        if self._request == "stopped":
+        if self._late_scoring:  # the next generation trains on, as after any stop
+            self._requests, self._has_deadline, self.puts_off_regrouping = {"regroup"}, True, False
+        elif self._request == "stopped":
             self._requests.remove("stopped")
             self.evaluator.lift_stop()
 
@@ -522,6 +532,7 @@ class Leader(Core):
 
     def _advance(self) -> None:
         request = self._request_in_force()
+        self._asked_at = min(self._asked_at, self.now) if request else inf
         ending, started = self._ending(request), self.measures.started_at is not None
         if self.evaluator.is_owed and started and ending in (None, "diverged"):
             self._score_start(self._has_work_to_save(ending), hurry=ending == "diverged")
@@ -540,6 +551,15 @@ class Leader(Core):
             self._all_saved_at = self.now
         situation = self._situation(ending, admitting, is_asked=request is not None)
         self._do(decide(situation), situation, ending)
+        if ending == "stopped" and situation.is_at_rest and not self.finished:
+            self._halt_if_overdue()
+
+    def _halt_if_overdue(self) -> None:
+        is_overdue = self.now - self._asked_at >= STOP_SECONDS and self.measures.record.trained
+        if is_overdue and self.is_current and self.open is None and not self._late_scoring:
+            self._late_scoring = "under way"
+            self.log("finish", ending="stopped")
+            self.emit(Halt())
 
     def _ending(self, request: Exit | None) -> Exit | None:
         """Returns that toward which this generation is going, if it is to take no more work."""
@@ -605,7 +625,7 @@ class Leader(Core):
 
         A job that is about to end has no use for a newcomer, but must let a server go.
         """
-        if self.evaluator.scoring is None or self.puts_off_regrouping:
+        if not (self.evaluator.scoring or self._late_scoring) or self.puts_off_regrouping:
             return False
         if self._has_deadline and "regroup" in self._requests:
             return True
@@ -700,6 +720,8 @@ class Leader(Core):
 
     def _awaits_offices(self) -> bool:
         """Tells whether offices may still return after a restart, to score the last checkpoint."""
+        if self._late_scoring == "awaits offices" and self._request == "stopped":
+            return not self.evaluator.has_most_teachers()
         # A job that is resumed with nothing to do can only be waiting for text that they added.
         is_void = not self._has_results and self.measures.ending() == "complete"
         patience = self._gather_seconds if is_void else self._patience
@@ -736,6 +758,7 @@ class Leader(Core):
             is_at_limit=self._is_at_limit(),
             is_exact=bool(self.rounds.pupils) and not self.batching.max_lag,
             calmest=self.placement.calmest,
+            is_overdue=now - self._asked_at >= DRAIN_SECONDS,
         )
         self._plan_at = now
         renews = admitting and plan.most_credit  # each plan does
@@ -922,6 +945,8 @@ class Leader(Core):
                 if self.evaluator.scoring or not self._request:
                     return
                 ending = self._request
+        if self._late_scoring == "awaits offices" and self.handover.is_unscored:
+            return  # or their next call would begin another generation
         if ending == "complete" and self.rounds.lacks_a_pupil:
             ending = "incomplete"
         is_ruin = self.handover.is_ruin and not self.rounds.came_after(self.handover.number)

@@ -37,6 +37,11 @@ class HandOn(Effect):
 
 
 @dataclass(slots=True)
+class Halt(Effect):
+    """Call the job stopped, and withhold its model. The generation goes on until it has scores."""
+
+
+@dataclass(slots=True)
 class Finish(Effect):
     """End the job, or with "regroup" only this generation. Everything that can be saved is."""
 

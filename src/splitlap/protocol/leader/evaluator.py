@@ -467,6 +467,13 @@ class Evaluator:
         can_score = self.history.batches and self._present() and not self._has_retried_base
         return is_unscored and bool(newest.trained and can_score)
 
+    def has_most_teachers(self) -> bool:
+        """Tells whether most of those who taught the newest checkpoint are here, or were asked."""
+        record = self.measures.record
+        taught = {x for x in self.measures.roster if record.candidate.steps.get(x)}
+        here = taught & self.directory.owners.keys()
+        return 2 * len(here) > len(taught) or self._order.last
+
     def owing_nothing(self) -> set[str]:
         """Names those who have scored the newest checkpoint, and all that it is compared with."""
         scored = self._gathered(self.measures.record)

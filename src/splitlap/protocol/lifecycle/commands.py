@@ -4,7 +4,8 @@
 2. An ending counts only if no command has overruled it. `resume` stores its settings and then
    rewrites the record, so either it finds the ending and clears it, or the ending sees them.
 3. A checkpoint counts only if all its holders are still in the roster.
-4. The cluster moves on only from a job that has ended, or was asked to stop and has no leader.
+4. A job that has stopped may have generations in which offices score it, and nobody trains.
+5. The cluster moves on only from a job that has ended, or was asked to stop and has no leader.
 """
 
 from collections.abc import Collection
@@ -18,7 +19,15 @@ from splitlap.protocol.evaluation import History
 from splitlap.protocol.failover_messages import Offer
 from splitlap.protocol.handover import Handover
 from splitlap.protocol.lifecycle.orders import Orders, merged
-from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict, copy_name, is_held
+from splitlap.protocol.lifecycle.state import (
+    AWAITS_SCORERS,
+    Commit,
+    Kept,
+    Reference,
+    Verdict,
+    copy_name,
+    is_held,
+)
 from splitlap.protocol.recital import Findings
 from splitlap.protocol.status import Status
 
@@ -157,12 +166,25 @@ class Lead(Struct, frozen=True):
     step: Step
 
 
-Command = Order | Lead
+class CallForScores(Struct, frozen=True):
+    """An office has come to a job that stopped with none to score it. Any server may say so."""
+
+
+Command = Order | Lead | CallForScores
 
 
 def apply(state: State, command: Command) -> Commit:
     """Returns the commit after the command. Raises `UserError`, or for a leader `Superseded`."""
+    if isinstance(command, CallForScores):
+        return _awaiting_scorers(state.commit)
     return _led(state, command) if isinstance(command, Lead) else _ordered(state, command)
+
+
+def _awaiting_scorers(commit: Commit) -> Commit:
+    if not (commit.final and commit.lacks_scores):
+        return commit
+    notice = f"{commit.final.notice} {AWAITS_SCORERS}"
+    return replace(commit, final=replace(commit.final, scoring="awaits offices", notice=notice))
 
 
 def ended(state: State) -> Commit:
@@ -227,6 +249,8 @@ def _led(state: State, lead: Lead) -> Commit:
     if commit.job == lead.base.job and commit.orders.lacks(lead.base.orders):
         raise Superseded("the registry has lost a command")
     base = replace(lead.base, orders=commit.orders)
+    if base.late_scoring and commit.resumed_at != base.resumed_at:
+        base = base.resumed(commit.resumed_at)
     stepped = _step(replace(state, commit=base), lead.step).after(base)
     if commit not in (base, stepped):  # the answer to its own write may have been lost
         raise Superseded("another server has become the leader")
@@ -248,7 +272,7 @@ def _step(state: State, step: Step) -> Commit:
                 shape=step.shape,
                 rollbacks=commit.rollbacks + (has_failed and not salvage),
                 defects=commit.defects + step.follows_defect,
-                running=True,
+                running=commit.final is None,
                 began_at=commit.began_at if commit.has_begun else step.at,
             )
         case Save():

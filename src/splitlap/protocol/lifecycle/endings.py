@@ -4,10 +4,11 @@ from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
+from splitlap.job import Job
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Record
-from splitlap.protocol.lifecycle.commands import Close
-from splitlap.protocol.lifecycle.state import Commit, Reference
+from splitlap.protocol.lifecycle.commands import Close, End
+from splitlap.protocol.lifecycle.state import BEING_SCORED, Commit, Reference
 from splitlap.protocol.status import Ending, Status
 
 MOST_DEFECTS = 3
@@ -63,6 +64,12 @@ def _regrouping(history: History, last: Record) -> Close:
     model = last.handover(history)
     close = Close(history, last.number, model.number)
     return replace(close, is_doubted=model.is_doubted, is_unscored=model.is_unscored)
+
+
+def halting(history: History, last: Record, final: Status, job: Job) -> Close:
+    """Stops a job whose scores are yet to come."""
+    final = replace(final, scoring="under way", is_doubted=True, notice=BEING_SCORED)
+    return replace(_regrouping(history, last), end=End(final, job))
 
 
 def final_status(figures: Status, ending: Ending, tokens: int) -> Status:

@@ -12,7 +12,7 @@ from splitlap.protocol.answers import Standing
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.orders import Orders, merged
-from splitlap.protocol.status import Status
+from splitlap.protocol.status import Ending, LateScoring, Status
 
 Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
@@ -23,6 +23,11 @@ UNSCORED = (
     "Its model is not handed over, since it is unchecked: no office has scored it. `resume` asks "
     "again. Or export it with --checkpoint, `evaluate` it, and `approve` it if it is good."
 )
+BEING_SCORED = (
+    "All work is saved. The model is not handed over until the offices have scored it, which they "
+    "are doing now. `export` waits for that."
+)
+AWAITS_SCORERS = "They score it with no `resume`, once most of them are connected."
 STILL_IN_DOUBT = (
     "Its model is not handed over, since the last scores put it in doubt. `resume` scores it "
     "again. Or export it with --checkpoint, `evaluate` it, and `approve` it if it is good."
@@ -164,7 +169,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     def is_doubted(self) -> bool:
         """Whether the job's model is in doubt, and has no approval."""
         recites = self.preferred and recital.recited(self.recitals, self.preferred.number)
-        has_doubt = recites or (self._verdict and self._verdict.is_doubted)
+        has_doubt = recites or self.late_scoring or (self._verdict and self._verdict.is_doubted)
         return bool(has_doubt) and not self.is_approved
 
     def finding(self, counts: recital.Findings) -> "Commit":
@@ -251,6 +256,22 @@ class Commit(Struct, frozen=True, kw_only=True):
     @property
     def is_stopped(self) -> bool:
         return self.final is not None and self.final.ending == "stopped"
+
+    @property
+    def late_scoring(self) -> LateScoring | None:
+        return self.final.scoring if self.final else None
+
+    @property
+    def ending(self) -> Ending | None:
+        """The job's ending, once servers and offices have no more to do for it."""
+        return self.final.ending if self.final and not self.final.scoring else None
+
+    @property
+    def lacks_scores(self) -> bool:
+        """Whether it has stopped with a model that offices could free by scoring it."""
+        is_unscored = self._verdict is not None and self._verdict.is_unscored
+        is_stopped = self.ending == "stopped" and self.orders.is_stopping
+        return is_stopped and is_unscored and self.is_doubted
 
     @property
     def is_stopping(self) -> bool:

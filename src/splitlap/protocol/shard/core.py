@@ -446,6 +446,8 @@ class Shard(Core):
             is_silent = session.silence(now) > patience or now - session.heard_at > longest
             if is_silent and (session.owes or self._should_want_more(session)):
                 self.expel(session.link, "it made no progress on the work that it had begun")
+            elif self.desk.plan.is_overdue and session.open_trips:
+                self._hang_up(session, "the servers could wait no longer for its trips")
             elif session.moving_to and not (session.owes_work or self._has_work_for(session)):
                 self._hang_up(session, "moved to another server", m.Redirect(session.moving_to))
         for session in self.scoring.leave_out_stragglers(self.sessions.values(), allowed, now):

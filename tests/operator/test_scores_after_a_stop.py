@@ -1,0 +1,87 @@
+"""A real job stops once it is saved, and its model is withheld until the offices have scored it."""
+
+import logging
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from test_deployment import launcher, site  # noqa: F401
+
+from splitlap.cli.main import main
+from splitlap.operator.audit.folder import audit_folder
+from splitlap.operator.checkpoints import export_checkpoint, last_commit
+
+SERVERS, OFFICES = ["s0", "s1"], ["a", "b", "c"]
+
+
+@pytest.fixture
+def training(site):  # noqa: F811
+    settings = "--set train.max_seconds=9999 --set clients.patience_seconds=9999"
+    site.run(f"init job.toml --out cluster --set train.epochs=40 {settings}")
+    site.invite(SERVERS, OFFICES)
+    site.start(*SERVERS, entry="late_scores:impatient_server")
+    site.start(*OFFICES, more=["--keep-names", "--max-mbps=0.3"], entry="late_scores:slow_office")
+    site.status_once(lambda x: x.losses and all(office.saved for office in x.clients))
+    return site
+
+
+def kill(cluster, *names):
+    for name in names:
+        cluster.nodes[name].kill()
+        cluster.nodes[name].exit_code.result()
+
+
+def stopped_before_its_scores(cluster):
+    (cluster.folder / "c.hold").touch()
+    cluster.run("stop cluster")
+    status = cluster.status_once(lambda x: x.ending)
+    assert (status.ending, status.scoring, status.is_doubted) == ("stopped", "under way", True)
+    assert last_commit(cluster.cluster).is_doubted
+    return status
+
+
+def require_handed_over(cluster, stopped):
+    status = cluster.status_once(lambda x: x.ending and not (x.scoring or x.is_doubted))
+    assert (status.ending, status.saved) == ("stopped", stopped.saved)
+    assert status.losses[-1].checkpoint == status.checkpoint
+    assert not audit_folder(cluster.cluster).violations
+    return status
+
+
+@pytest.mark.parametrize("leader_dies", [False, True])
+def test_export_waits_for_the_score_of_a_slow_office(training, leader_dies, caplog):
+    stopped = stopped_before_its_scores(training)
+    with ThreadPoolExecutor() as threads, caplog.at_level(logging.WARNING):
+        exporting = threads.submit(export_checkpoint, training.cluster, training.folder / "tuned")
+        while not ("still scoring" in caplog.text or exporting.done()):
+            time.sleep(0.1)
+        assert not exporting.done()
+        if leader_dies:
+            kill(training, stopped.leader)
+            training.start(stopped.leader)
+        (training.folder / "c.hold").unlink()
+        assert exporting.result() == stopped.checkpoint
+    status = require_handed_over(training, stopped)
+    history = last_commit(training.cluster).verdict.history
+    assert history.marks[status.checkpoint]["c"].recital and not status.rollbacks
+
+
+def test_a_resume_before_the_scores_are_in_trains_on_and_undoes_nothing(training):
+    stopped = stopped_before_its_scores(training)
+    training.run("resume cluster")
+    (training.folder / "c.hold").unlink()
+    status = training.status_once(lambda x: not x.ending and x.saved > stopped.saved)
+    assert (status.rollbacks, status.salvages) == (0, 0)
+
+
+def test_offices_score_a_job_that_stopped_while_all_were_away(training):
+    training.status_once(lambda x: x.losses[-1].checkpoint < x.checkpoint)
+    kill(training, *OFFICES)
+    training.run("stop cluster")
+    stopped = training.status_once(lambda x: x.ending and not x.scoring)
+    assert stopped.is_doubted and main(["export", "cluster", "--out", "tuned"])
+    training.start("a", more=["--keep-names"])
+    assert training.status_once(lambda x: x.scoring == "awaits offices").is_doubted
+    training.start("b", more=["--keep-names"])
+    assert "have not checked it: c" in require_handed_over(training, stopped).notice
+    training.run("export cluster --out tuned")
