@@ -15,7 +15,6 @@ from simulator.referee import require
 from simulator.scenario import OfficeSpec, Scenario, draw, draw_with_lag
 from simulator.world import Result, World
 from splitlap.job import MOST_ROUNDS, with_settings
-from splitlap.planning.recipe import FEWEST_VERSIONS
 from splitlap.protocol.ledger import ROUND_EPOCHS
 
 LONGEST_IGNORED_SECONDS = 30  # from an awaited office's return to the end of that wait
@@ -74,7 +73,6 @@ class _Waits:
 
 def check_trips(scenario: Scenario, result: Result) -> None:
     specs, most = {each.name: each for each in scenario.offices}, scenario.job.train.most_rounds
-    is_long = sum(each.chats for each in scenario.offices) >= 2 * FEWEST_VERSIONS
     for event in (each for log in result.events.values() for each in log):
         if event["event"] != "apply" or event["epoch"] < ROUND_EPOCHS:
             continue
@@ -83,7 +81,7 @@ def check_trips(scenario: Scenario, result: Result) -> None:
         require(is_allowed, "private", "{} taught beyond its terms", spec.name)
         require(spec.answers != "free-form", "progress", "{} had a round in vain", spec.name)
         has_lag = event.get("lag") and scenario.job.train.refreshes
-        require(is_long or not has_lag, "fresh", "a short round's gradient lagged: {}", event)
+        require(not has_lag, "fresh", "a round's gradient lagged: {}", event)
 
 
 def _check_ending(scenario: Scenario, result: Result) -> None:

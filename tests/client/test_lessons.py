@@ -14,7 +14,7 @@ from splitlap.learning.builtin import write_builtin_model
 from splitlap.protocol.answers import Count
 from splitlap.protocol.marks import Marks, Totals
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.rounds import SHORT_LESSON, round_numbers
+from splitlap.protocol.rounds import FACT_PASSES, SHORT_LESSON, round_numbers
 from splitlap.records.chat_table import NOBODY, chats_of
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 
@@ -25,9 +25,9 @@ MARKS = Marks(None, Totals(40, 40, 0, 0, 1), Totals(0, 40, 0, 0, 1))
 def office(tmp_path):
     write_builtin_model(model := tmp_path / "model", layers=2, width=32)
 
-    def office(numbers, labels=0, **more):
+    def office(numbers, labels=0, wordings=("Fee",), **more):
         (data := tmp_path / "data").mkdir(exist_ok=True)
-        rows = [{"prompt": f"Fee {n}?", "completion": f"{n:05}"} for n in numbers]
+        rows = [{"prompt": f"{x} {n}?", "completion": f"{n:05}"} for n in numbers for x in wordings]
         rows += ({"prompt": f"Case {n}?", "completion": "Yes"} for n in range(labels))
         (data / "chats.vouched.jsonl").write_text("\n".join(map(json.dumps, rows)))
         job = Job(Model(str(model)), train=Train(sequence_length=512))
@@ -56,6 +56,16 @@ def lesson(lessons, chats, checked, round_=1):
 def test_each_of_a_few_answers_reaches_nearly_every_step(office):
     size, copies = lesson(Lessons(), office(range(6)), dict.fromkeys(range(6), 1))
     assert size == SHORT_LESSON and len(copies) == 6 and min(copies.values()) >= SHORT_LESSON - 3
+
+
+def test_an_answer_in_several_wordings_is_in_each_step_once(office):
+    chats, lessons = office(range(5), wordings=("Fee", "Sum", "Due", "Tax")), Lessons()
+    for round_ in 1, 2:
+        size, copies = lesson(lessons, chats, dict.fromkeys(range(20), 1), round_)
+        assert (size, [*copies.values()]) == (SHORT_LESSON, [FACT_PASSES] * 20)
+        for index in range(size):
+            examples = [*{*lessons.batch(chats, index).owners.flat} - {NOBODY}]
+            assert sorted(chats.answers[examples]) == [*range(5)]
 
 
 def test_a_large_office_sends_what_is_wrong_and_a_few_others(office):
@@ -102,7 +112,7 @@ def test_the_chats_that_were_last_wrong_are_checked_beyond_the_sample(office):
     assert counted.wrong and not counted.is_mostly_wrong
 
 
-@pytest.mark.parametrize(("every", "passes"), [(1, [1, 2, 4]), (3, [1, 1, 1])])
+@pytest.mark.parametrize(("every", "passes"), [(1, [8, 16, 32]), (3, [1, 1, 1])])
 def test_lessons_grow_only_while_that_can_help(office, every, passes):
     chats, lessons, checked = (
         office(range(900)),

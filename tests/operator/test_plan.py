@@ -304,8 +304,8 @@ def test_it_plans_gpus_from_a_stated_speed_with_chats_and_needs(tmp_path, capsys
     plan = json.loads(capsys.readouterr().out)
     overlapped = plan["forecasts"][1]
     assert overlapped["tokens_per_second"] == pytest.approx(2 * 500, rel=0.1)
-    assert plan["round_micro_batches"] == pytest.approx(1e6 / 512, rel=0.01)
-    assert 0.1 < plan["round_seconds"] / overlapped["seconds"] < 0.4
+    assert plan["round_micro_batches"] == pytest.approx(8 * 1e6 / 512, rel=0.01)
+    assert 0.8 < plan["round_seconds"] / overlapped["seconds"] < 3.2
     server, office = overlapped["server"], overlapped["largest_office"]
     assert server["memory"] > 4096 * 2**20 > office["memory"] > 0
     assert office["disk"] > 4 * overlapped["offices"][0]["tokens"]

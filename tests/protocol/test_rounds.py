@@ -16,12 +16,14 @@ from splitlap.client.node import WAIT_SECONDS
 from splitlap.job import MOST_ROUNDS
 from splitlap.operator.audit.checks import audit_events
 from splitlap.protocol import messages as m
+from splitlap.protocol.answers import Check, Count
 from splitlap.protocol.client import Client
 from splitlap.protocol.effects import Send
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader import rounds
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.measures import Measures
+from splitlap.protocol.leader.round_crew import haste_of_round
 from splitlap.protocol.leader.rounds import Rounds
 from splitlap.protocol.ledger import ROUND_EPOCHS, Account, Record, is_round, number, place
 from splitlap.protocol.rounds import SHORT_LESSON, Offer, RoundBook, round_numbers
@@ -75,8 +77,8 @@ def test_only_an_office_with_wrong_answers_teaches_again_until_they_are_right(mo
     assert not audit_events(result.events, drawn.job, records, ending="complete").violations
 
 
-@pytest.mark.parametrize(("chats", "lags"), [(3, False), (600, True)])
-def test_a_rounds_rate_falls_from_the_top_and_only_a_long_one_has_a_lag(monkeypatch, chats, lags):
+@pytest.mark.parametrize("chats", [3, 600])
+def test_a_rounds_rate_falls_from_the_top_and_it_has_no_lag(monkeypatch, chats):
     seen, follow = [], StandIns.follow
 
     def following(stand_ins, close, here):
@@ -89,7 +91,7 @@ def test_a_rounds_rate_falls_from_the_top_and_only_a_long_one_has_a_lag(monkeypa
     pupil = OfficeSpec("client-0", chats, chats=chats, answers="slow", most_rounds=1)
     job = make_job(train(batch=2, max_lag=2), every_seconds=30)
     run_with_rounds(World(Scenario(job, (pupil,), 1)))
-    assert {lag for _, lag in seen} == {2 if lags else 0}
+    assert {lag for _, lag in seen} == {0}
     assert seen[0][0] < 0.4 and 0.6 < seen[-1][0] < 1
 
 
@@ -106,6 +108,15 @@ def test_a_round_of_many_pupils_has_many_steps_however_large_the_jobs_batch(monk
     job = make_job(train(batch=128, rounds=1), every_seconds=30)
     run_with_rounds(World(Scenario(job, tuple(pupils))))
     assert len(steps) > 4 * SHORT_LESSON
+
+
+@pytest.mark.parametrize(("pupils", "right", "haste"), [(16, 9, 2), (16, 11, 1), (1, 9, 1)])
+def test_only_a_round_with_little_to_undo_is_hastened_by_its_batch(pupils, right, haste):
+    names, job = tuple(f"client-{n}" for n in range(pupils)), make_job(train(batch=128))
+    book = RoundBook(lessons=dict.fromkeys(names, (SHORT_LESSON,)), pupils=names)
+    checks = dict.fromkeys(names, (Check(1, 1, Count(20, right, 20 - right)),))
+    assert haste_of_round(job, History(rounds=book, checks=checks)) == haste
+    assert haste_of_round(job, History(rounds=replace(book, pupils=()), checks=checks)) == 1
 
 
 def test_noise_and_contradiction_end_when_rounds_gain_nothing_and_block_nobody():
@@ -135,14 +146,14 @@ def test_an_office_sends_no_round_beyond_its_terms_whatever_a_server_asks():
         return [each.message.total for each in effects if isinstance(each, Send)]
 
     assert (wanted(2), wanted(3)) == ([CHATS], [0])
-    assert (wanted(1, 10**6), wanted(2, 10**6)) == ([2 * SHORT_LESSON],) * 2
+    assert (wanted(1, 10**6), wanted(2, 10**6)) == ([16 * CHATS], [32 * CHATS])
 
 
 def test_no_claim_gets_a_lesson_that_is_longer_than_its_chats_could_make():
     book = RoundBook({"small": Offer(2, 7), "large": Offer(100, 7)})
     for _ in range(3):
         book = book.calling({"small": 10**9, "large": 10**9}, {})
-    assert book.lessons == {"small": (64, 64, 64), "large": (200, 400, 800)}
+    assert book.lessons == {"small": (64, 64, 128), "large": (1600, 3200, 6400)}
 
 
 def test_a_rounds_numbers_are_its_own():

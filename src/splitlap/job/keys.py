@@ -499,6 +499,11 @@ class Job(Section, frozen=True):
         return self.train.learning_rate or (FULL_LEARNING_RATE if full else LORA_LEARNING_RATE)
 
     @property
+    def server_rate(self) -> float:
+        own = self.train.server_learning_rate
+        return self.rate if own is None else own
+
+    @property
     def fewest_merged(self) -> int:
         """Micro-batches in a step of the shared client block.
 

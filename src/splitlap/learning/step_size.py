@@ -8,9 +8,11 @@ import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from splitlap.job import Job, Train
 from splitlap.planning.pace import trip_tokens
-from splitlap.planning.recipe import NOISE_POWER, noise
+from splitlap.planning.recipe import NOISE_POWER, SMALL_WEIGHTS, noise
 from splitlap.planning.schedule import schedule
 
 WARM_UP_STEPS, SOAP_WARM_UP_STEPS = 10, 3
@@ -25,6 +27,7 @@ NOISIEST_TOKENS = 128  # the smallest for which the rate was tuned
 # model's output the same way at once.
 STIFFNESS = 150
 NOISY_TOKENS = 4096  # a larger batch's variance is mostly the gradient's drift, and not its noise
+HASTIEST = 1 / 25  # of the weights' size. See journal/steps-of-a-round.md
 SHARED_STIFFNESS = 1.5  # for each unit of rank, and each version that a step goes unseen
 
 
@@ -91,10 +94,28 @@ def step_size(
     return _of_merge(job, sums, factors, shared_width)
 
 
+def with_rate(job: Job, times: float) -> Job:
+    """Returns the job with so many times the servers' rate."""
+    return replace(job, train=replace(job.train, server_learning_rate=times * job.server_rate))
+
+
+def hastened(job: Job, haste: float) -> Job:
+    """Returns the job as the servers step it in a round that has little to undo.
+
+    Its rate is `haste` times as high, as far as the model's weights are large enough to bear that.
+    Few tokens shorten a step less, since they are all that a round has.
+    """
+    if haste == 1 or job.train.optimizer != "soap":
+        return job
+    scale = job.train.weight_scale or 1
+    borne = min(scale, HASTIEST * SMALL_WEIGHTS * scale / job.server_rate)
+    job = replace(job, train=replace(job.train, weight_scale=scale * haste**2))
+    return with_rate(job, max(1, min(haste, borne)))
+
+
 def _of_server(job: Job, sums: Sums, factors: Factors) -> tuple[Step, Factors]:
     """Adam's momentum is mostly older gradients, so a long version weighs more in that instead."""
-    own, optimizer = job.train.server_learning_rate, job.train.optimizer
-    rate = job.rate if own is None else own
+    rate, optimizer = job.server_rate, job.train.optimizer
     means = max(1, sums.batches) if optimizer == "adam" else 1
     lag = 1 / (1 + SHORTER_FOR_EACH_LAG * sums.age) if optimizer == "soap" else 1
     factors = factors._replace(rate=rate, lag=lag, batches=sums.batches / means)

@@ -14,6 +14,7 @@ from splitlap.learning.first_ranks import FirstRanks, ranks_of_round
 from splitlap.learning.layout import Layout, Learnt
 from splitlap.learning.model import Shape, describe, initial_weights
 from splitlap.learning.model_files import has_digest
+from splitlap.learning.step_size import hastened
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.salvage import salvage_fields
@@ -175,7 +176,8 @@ class Engine:
         return member
 
     def _replica(self, begin: Begin, start: Contents, collective: Collective) -> Replica:
-        layout, block = self.shape.server, (begin.job, collective, start.server, start.optimizer)
+        job = hastened(begin.job, begin.haste)
+        layout, block = self.shape.server, (job, collective, start.server, start.optimizer)
         if begin.is_round and begin.current and (ranks := ranks_of_round(begin.job, layout)):
             return RoundReplica(FirstRanks(layout, ranks), *block, self.shape.width)
         return Replica(layout, *block, upgraded=begin.upgraded, current=begin.current)

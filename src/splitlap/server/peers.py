@@ -55,6 +55,7 @@ class Begin(Message, frozen=True):
     next_checkpoint: int = 0
     current: bool = False  # see `Rollout.is_current`. If so, every node has the newest formats
     is_round: bool = False
+    haste: float = 1  # see `haste_of_round`
 
 
 class Sealed(Message, frozen=True):

@@ -43,12 +43,13 @@ from splitlap.protocol.leader.evaluator import (
     LEAST_GAP_FOR_EACH_SECOND_TAKEN,
     POINTS_A_JOB,
 )
-from splitlap.protocol.leader.round_crew import batch_of_round, lag_of_round
-from splitlap.protocol.rounds import SHORT_LESSON, RoundBook
+from splitlap.protocol.leader.round_crew import batch_of_round
+from splitlap.protocol.rounds import FACT_PASSES, SHORT_LESSON
 from splitlap.protocol.status import Stage
 from splitlap.protocol.waits import BUSY_SERVERS, IDLE_OFFICE, tier_bottleneck
 from splitlap.records.dataset import DEFAULT_CLIENTS, Options, inherit_all, open_snapshot
 from splitlap.records.documents import KEEP_NAMES, NO_NEW_TEXT
+from splitlap.records.packing import FEWEST_MICRO_BATCHES
 from splitlap.server.gathering import gathered_facts
 from splitlap.server.gpu import require_gpu
 from splitlap.server.model_check import checked_with_start
@@ -138,10 +139,7 @@ def plan_job(
     names = most_trips * trip_tokens(job) if job.local.pseudonymise else 0
     finding_names = names / (NAMES_TOKENS_A_CORE_SECOND * office_cores)
     cores_used = of_server.wanted, office_cores, of_server.timed, of_office.timed
-    rounds = (
-        resolved.train.most_rounds,
-        sum(max(SHORT_LESSON, x.chats) for x in holdings.values() if x.chats),
-    )
+    rounds = resolved.train.most_rounds, sum(_lessons(holdings).values())
     a_round = _round_seconds(resolved, timing, holdings, links, depths)  # alike in lockstep
     return Plan(*cores_used, finding_names, forecasts, *rounds, a_round)
 
@@ -153,6 +151,13 @@ def _require_gpu() -> None:
         raise UserError(f"{error} To plan with no GPU here, give --server-speed.") from None
 
 
+def _lessons(holdings: dict[str, Holding]) -> dict[str, int]:
+    """Sizes them for chats that are all wrong. Few chats leave their micro-batches nearly empty."""
+    chats = {name: each.chats for name, each in holdings.items() if each.chats}
+    passes = {name: FACT_PASSES if own > FEWEST_MICRO_BATCHES else 1 for name, own in chats.items()}
+    return {name: max(SHORT_LESSON, own * passes[name]) for name, own in chats.items()}
+
+
 def _round_seconds(
     job: Job,
     timing: Timing,
@@ -161,13 +166,12 @@ def _round_seconds(
     depths: dict[str, Depth],
 ) -> float:
     """For a round in which all of every office's chats are wrong: see `leader/round_crew.py`."""
-    sizes = {name: max(SHORT_LESSON, x.chats) for name, x in holdings.items() if x.chats}
+    sizes = _lessons(holdings)
     pupils = {name: Holding(size, size, 0) for name, size in sizes.items()}
     if not (pupils and job.train.most_rounds):
         return 0
-    lag, trips = lag_of_round(job, RoundBook(sizes=sizes, pupils=tuple(sizes))), sum(sizes.values())
-    whole = replace(job.train, epochs=1, max_tokens=None, max_seconds=None, max_lag=lag)
-    batch = round(batch_of_round(job, trips))
+    whole = replace(job.train, epochs=1, max_tokens=None, max_seconds=None, max_lag=0)
+    batch = round(batch_of_round(job, sum(sizes.values())))
     small = replace(job, train=replace(whole, batch=batch))
     model, scale = _run_model(
         small, _with_anchors(small, timing, MOST_ANCHORED), pupils, links, depths

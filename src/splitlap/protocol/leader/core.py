@@ -35,7 +35,6 @@ from splitlap.protocol.leader.evaluator import LAST_RETURN_SECONDS, RETURN_SECON
 from splitlap.protocol.leader.measures import Measures, servers_limit
 from splitlap.protocol.leader.merge_ledger import MergeLedger
 from splitlap.protocol.leader.placement import MOVE_SECONDS, Placement
-from splitlap.protocol.leader.round_crew import lag_of_round
 from splitlap.protocol.leader.rounds import Next, Rounds
 from splitlap.protocol.leader.spreading import spread_for_scoring
 from splitlap.protocol.leader.weighting import Weighting
@@ -99,7 +98,7 @@ class Leader(Core):
         book, self._upgraded = record.history.rounds, upgraded
         self.is_current = current  # see `Rollout.is_current`
         self.directory = Directory(self, generation, start.accounts, model, job.train.epochs, book)
-        max_lag = lag_of_round(job, book) if book.pupils else job.train.lag_bound
+        max_lag = 0 if book.pupils else job.train.lag_bound
         self.batching = Batching(servers, max_lag, is_round=bool(book.pupils))
         self.placement = Placement(servers)
         accounts = self.directory.accounts

@@ -8,27 +8,30 @@
    most answers right weighs one pupil more, or its like questions would get the pupils' answers.
 3. A step is as long for one wrong answer as for all, and would undo other offices'. So the rate is
    lower where most of each kind of the pupils' answers are right.
-4. A lag may halve each step, so only a round with steps to spare has one.
+4. While most of all answers are wrong there is little to undo. Steps then grow with the root of the
+   batch: the main pass's rate suits prose, and would leave many facts at chance.
+5. A round has no lag, which would cost most of its answers.
 """
 
 from math import sqrt
 
 from splitlap.job import Job
-from splitlap.planning.recipe import FEWEST_VERSIONS
 from splitlap.protocol.answers import Count
+from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.crew import MOST_ANCHORED, Crew, Roll
 from splitlap.protocol.ledger import Record
-from splitlap.protocol.rounds import SHORT_LESSON, Offer, RoundBook
+from splitlap.protocol.rounds import SHORT_LESSON, Offer
 
 LEAST_RATE = 1 / 5  # of the job's
 
 
-def lag_of_round(job: Job, book: RoundBook) -> int:
-    """Applies rule 4 to the open round."""
-    trips = sum(book.sizes[office] for office in book.pupils)
-    steps = trips / batch_of_round(job, trips)
-    return job.train.lag_bound if steps >= 2 * max(FEWEST_VERSIONS, _steps_for(trips)) else 0
+def haste_of_round(job: Job, history: History) -> float:
+    """Applies rule 4 to the open round, if there is one. See `step_size.hastened`."""
+    book, counts = history.rounds, [own[-1].taught for own in history.checks.values() if own]
+    if sum(each.wrong for each in counts) <= sum(each.right for each in counts):
+        return 1
+    return sqrt(batch_of_round(job, sum(book.lessons[office][-1] for office in book.pupils)))
 
 
 def batch_of_round(job: Job, trips: int) -> float:
