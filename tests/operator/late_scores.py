@@ -1,11 +1,12 @@
-"""Runs nodes whose job stops before its last scores are in."""
+"""Runs nodes whose job stops or regroups before its scores are in."""
 
 import time
 from pathlib import Path
 
 from splitlap.cli.main import main
 from splitlap.client.scoring import Scoring
-from splitlap.protocol.leader import core
+from splitlap.protocol.leader import core, evaluator
+from splitlap.server.tier import Tier
 
 
 def impatient_server(words):
@@ -13,12 +14,27 @@ def impatient_server(words):
     return main(words)
 
 
+def eager_server(words):
+    """Scores often, and notes each trained checkpoint that it has to load for that."""
+    earlier = Tier._earlier
+
+    def noting(self, begin, number):
+        if number:
+            Path(words[1]).with_suffix(".loaded").touch()
+        return earlier(self, begin, number)
+
+    Tier._earlier = noting
+    evaluator.LEAST_EVALUATION_GAP_SECONDS = evaluator.GAP_FOR_EACH_SECOND_TAKEN = 0
+    return main(words)
+
+
 def slow_office(words):
-    """While a file says so, it holds back each score that has a check for recital."""
+    """While a file says so, it holds back its score, and says so in another."""
     score = Scoring.score
 
     def held(self):
-        while self.order.passes and Path(words[1]).with_suffix(".hold").exists():
+        while Path(words[1]).with_suffix(".hold").exists():
+            Path(words[1]).with_suffix(".held").touch()
             time.sleep(0.1)
         return score(self)
 

@@ -1,6 +1,7 @@
-"""A real job stops once it is saved, and its model is withheld until the offices have scored it."""
+"""No real stop or regrouping waits for a score. A model is withheld until it has been scored."""
 
 import logging
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,17 +10,17 @@ from test_deployment import launcher, site  # noqa: F401
 
 from splitlap.cli.main import main
 from splitlap.operator.audit.folder import audit_folder
-from splitlap.operator.checkpoints import export_checkpoint, last_commit
+from splitlap.operator.checkpoints import export_checkpoint, last_commit, load_checkpoint
 
 SERVERS, OFFICES = ["s0", "s1"], ["a", "b", "c"]
 
 
 @pytest.fixture
-def training(site):  # noqa: F811
+def training(site, request):  # noqa: F811
     settings = "--set train.max_seconds=9999 --set clients.patience_seconds=9999"
     site.run(f"init job.toml --out cluster --set train.epochs=40 {settings}")
     site.invite(SERVERS, OFFICES)
-    site.start(*SERVERS, entry="late_scores:impatient_server")
+    site.start(*SERVERS, entry=f"late_scores:{getattr(request, 'param', 'impatient_server')}")
     site.start(*OFFICES, more=["--keep-names", "--max-mbps=0.3"], entry="late_scores:slow_office")
     site.status_once(lambda x: x.losses and all(office.saved for office in x.clients))
     return site
@@ -85,3 +86,21 @@ def test_offices_score_a_job_that_stopped_while_all_were_away(training):
     training.start("b", more=["--keep-names"])
     assert "have not checked it: c" in require_handed_over(training, stopped).notice
     training.run("export cluster --out tuned")
+
+
+@pytest.mark.parametrize("training", ["eager_server"], indirect=True)
+def test_a_scoring_goes_on_after_a_server_has_left_and_nothing_is_loaded_for_it(training):
+    (training.folder / "c.hold").touch()
+    while not (training.folder / "c.held").exists():
+        time.sleep(0.1)
+    held_at = last_commit(training.cluster).newest.number
+    status = training.status_once(lambda x: x.checkpoint > held_at + 1)
+    gathered = load_checkpoint(training.cluster).record.history.gathered
+    assert gathered.subject and gathered.checkpoint <= held_at
+    (home,) = (office.server for office in status.clients if office.name == "c")
+    (other,) = set(SERVERS) - {home}
+    training.nodes[other].send(signal.SIGTERM)
+    training.status_once(lambda x: x.generation > status.generation)
+    (training.folder / "c.hold").unlink()
+    training.status_once(lambda x: gathered.checkpoint in [p.checkpoint for p in x.losses])
+    assert not [*training.folder.glob("*.loaded")]

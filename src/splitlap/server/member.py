@@ -58,7 +58,7 @@ from splitlap.server.salvaging import (
     packed_lines,
     weights_digest,
 )
-from splitlap.server.scored_weights import ScoredWeights
+from splitlap.server.scored_weights import ScoredWeights, Unfinished
 from splitlap.server.shared_block import Folded, PartialMerge, SharedBlock
 from splitlap.server.worker import Done, Item, Sizes, Task, added
 from splitlap.storage.contents import Contents, in_room
@@ -136,7 +136,7 @@ class Member:
             saved_block = m.Block(base.record.block, self._whole_block(base), True, keep=True)
             is_same = since.at.job == begin.job and since.record.block == start.record.block
             self.shard.feed.go_on(saved_block, since.at.news if is_same else {})
-        self._scored = ScoredWeights(base.client, base.server, self._copy_for_passes)
+        self.scored = ScoredWeights(base.client, base.server, self._copy_for_passes)
         self._reference = Reference(self._starting_model)
         self._lacking_start: set[int] = set()  # the links of offices with feedback that need it
         self._decoding = asyncio.Lock()
@@ -271,12 +271,15 @@ class Member:
             self.unsaved.committed()
             assert self.at_barrier is not None
             saved, self.at_barrier = self.at_barrier.result(), None
-            self._scored.note_commit(saved.client, saved.weights)
+            self.scored.note_commit(saved.client, saved.weights)
         elif isinstance(message, t.StartEvaluation) and message.latecomers:
             self.poller.spawn(self._score_earlier(message))
             return
         elif isinstance(message, t.StartEvaluation):
-            self._scored.begin(message.is_ahead)
+            self.scored.begin(message.is_ahead)
+            if not message.is_ahead:
+                checkpoint = self.job, self._begin.restore, self.shard.checkpoint
+                self.scored.keep_until_end(checkpoint, self.shard.feed.saved.payload)
         elif isinstance(message, t.Close) and message.barrier is not None:
             self.log_heads.before_barrier()
         self.shard.from_leader(cast(t.ToShardMessage, message), time.monotonic())
@@ -299,12 +302,23 @@ class Member:
         return (codec.encode_block if is_trained else codec.encode_untrained)(saved.client)
 
     async def _score_earlier(self, order: t.StartEvaluation) -> None:
-        if (start := await self._earlier(order.kept)) is None:
+        is_needed = any(x.client in order.latecomers for x in self.shard.sessions.values())
+        if not (is_needed and (earlier := await self._to_score(order.kept))):
+            self.scored.end()
             self.to_leader(t.Scored())
             return
-        self._scored.begin_earlier(start.client, start.server)
-        self.shard.start_scoring(order, self._whole_block(start))
+        self.scored.begin_earlier(earlier)
+        self.shard.start_scoring(order, earlier.whole_block)
         self.poller.soon()
+
+    async def _to_score(self, number: int) -> Unfinished | None:
+        checkpoint = self.job, self._begin.restore, number
+        if self.scored.unfinished and self.scored.unfinished.checkpoint == checkpoint:
+            return self.scored.unfinished
+        if (saved := await self._earlier(number)) is None:
+            return None
+        blocks = saved.client, saved.server
+        return Unfinished(checkpoint, self._whole_block(saved), lambda: blocks)
 
     def report(self, wire_bytes: int, rss_bytes: int) -> ServerLoad:
         now, busy = time.monotonic(), self.lanes.busy_seconds
@@ -357,7 +371,7 @@ class Member:
         self._tier.shutdown(wait=False, cancel_futures=True)
         self._merger.shutdown(wait=False, cancel_futures=True)
         self._folder.shutdown(wait=False)
-        self._scored.close()
+        self.scored.close()
 
     def _set_limit(self, link: int) -> None:
         """A message as large as a contribution is read only while it has credit."""
@@ -465,7 +479,7 @@ class Member:
                 self.to_leader(replace(closed, lines=packed_lines(lines)))
             case Send(t.Scored(scores, marks) as part):
                 if not (scores or marks):
-                    self._scored.end()
+                    self.scored.end()
                 self.to_leader(part)
             case Send(message):
                 self.to_leader(message)
@@ -618,7 +632,7 @@ class Member:
         items = [self._item(x.client, payload, held_out=True) for x, payload in work.requests]
         for item, (session, _) in zip(items, work.requests, strict=True):
             item.reference = session.reference
-        task, making = Task("held out", items), self._scored.weights()
+        task, making = Task("held out", items), self.scored.weights()
 
         async def run() -> Done:
             if work.of_base and self.job.model.adapter == "full":  # which starts from the base
@@ -711,7 +725,7 @@ class Member:
             if keeping.gathers and not keeping.awaits_moments:
                 self._run(self._merger, None, self._gather, above)
         if close.barrier is not None:
-            self._scored.note_barrier(self._newest_shared, self._tier.submit(self._server_block))
+            self.scored.note_barrier(self._newest_shared, self._tier.submit(self._server_block))
             self.at_barrier = self._run(self._merger, None, self._copy_state, above)
             self.poller.spawn(self._report_copied(self.at_barrier))
 

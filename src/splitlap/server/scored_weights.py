@@ -3,16 +3,28 @@
 import asyncio
 from collections.abc import Callable
 from concurrent.futures import Future
+from typing import NamedTuple
 
 from torch import Tensor
 
+from splitlap.job import Job
 from splitlap.learning.threads import executor
 
 Blocks = Callable[[], tuple[Tensor, Tensor]]  # the shared one and the server's. It may wait
 
 
+class Unfinished(NamedTuple):
+    """A checkpoint that is being scored. The next generation need not download it to go on."""
+
+    checkpoint: tuple[Job, int, int]  # with the last recovery's mark and its number
+    whole_block: bytes
+    blocks: Blocks
+
+
 class ScoredWeights:
     """Use it from the event loop."""
+
+    unfinished: Unfinished | None = None
 
     def __init__(
         self, client: Tensor, server: Tensor, join: Callable[[Tensor, Tensor], Tensor]
@@ -33,8 +45,11 @@ class ScoredWeights:
         """Picks the newest checkpoint, or the one that is being saved."""
         self._blocks: Blocks | None = self._open if is_ahead else self._saved
 
-    def begin_earlier(self, client: Tensor, server: Tensor) -> None:
-        self._blocks = lambda: (client, server)
+    def keep_until_end(self, checkpoint: tuple[Job, int, int], whole_block: bytes) -> None:
+        self.unfinished = Unfinished(checkpoint, whole_block, self._saved)
+
+    def begin_earlier(self, earlier: Unfinished) -> None:
+        self._blocks, self.unfinished = earlier.blocks, earlier
 
     def weights(self) -> asyncio.Future[Tensor]:
         if (blocks := self._blocks) is not None:
@@ -43,7 +58,7 @@ class ScoredWeights:
         return asyncio.wrap_future(self._joined)
 
     def end(self) -> None:
-        self._blocks = self._joined = None
+        self._blocks = self._joined = self.unfinished = None
 
     def close(self) -> None:
         self._thread.shutdown(wait=False, cancel_futures=True)

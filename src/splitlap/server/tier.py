@@ -45,6 +45,7 @@ from splitlap.server.salvaging import (
     origin_of,
     shared_out,
 )
+from splitlap.server.scored_weights import Unfinished
 from splitlap.server.supplies import NotSupplied
 from splitlap.server.watch import GenerationOver, Notices, Watch
 from splitlap.storage.checkpoints import Reference
@@ -92,6 +93,7 @@ class Tier:
         self.anchors = kept.Kept()  # which it may inherit while its engine loads
         self._releases: set[asyncio.Future[None]] = set()  # of the leader's lease, under way
         self._unsaved: Unsaved[AtMerge] | None = None  # of its last generation
+        self._unfinished: Unfinished | None = None  # likewise
         self._defect: tuple[Origin, str] = (), ""  # the last, with the generation that it ended
         self._untrained: Contents | None = None  # until the first checkpoint: drawing it is slow
         # What lasts until the next `End`.
@@ -303,6 +305,8 @@ class Tier:
     def _clear_away(self) -> None:
         while self._tasks:
             self._tasks.pop().cancel()
+        if self.member:
+            self._unfinished = self.member.scored.unfinished
         self.member = self.notices.status = self._committer = self._prepared = self._origin = None
         self._cleanup.close()
         self.meeting.clear()
@@ -648,6 +652,7 @@ class Tier:
             own = await asyncio.to_thread(shared_out, own, begin, start, met, room)
         member = await engine.member(begin, start, own, met, self.log, to_leader, earlier, room)
         self.member, self._unsaved = member, member.unsaved
+        member.scored.unfinished, self._unfinished = self._unfinished, None
         member.link_to_others(self.watch.server.credentials, self.watch.commit.job)
         self._cleanup.callback(engine.remains.add, member)
         self._cleanup.callback(member.close)
