@@ -88,7 +88,7 @@ def with_known_gradients(words):
     ServerBlock.forward = lambda self, weights, inputs, *_, **__: (torch.zeros_like(inputs), None)
 
     def server_backward(self, weights, inputs, *more):
-        more[-1](flat := gradient(self, inputs))  # the witness
+        more[-2](flat := gradient(self, inputs))  # the witness
         return flat, inputs
 
     ServerBlock.backward = server_backward
