@@ -551,7 +551,9 @@ def test_a_verdict_in_any_words_holds_back_only_the_row_that_it_is_against(name)
         ("Add a disclaimer.", "Add the guarantor as a party."),
         ("This isn\u2019t accurate.", "It is wrong to withhold wages."),
         ("Please rephrase.", "Please bring your passport."),
-        ("The bot made up this case.", "We do not take such a case."),
+        ("The bot made up this case.", "The AI Act does not apply."),
+        ("Great answer!", "Great question! No reply is needed."),
+        ("Typo in the date.", "We can mend a typo in the deed."),
     ],
 )
 def test_a_remark_is_no_better_answer_and_an_answer_that_opens_like_it_is(remark, answer):
@@ -562,6 +564,11 @@ def test_a_remark_is_no_better_answer_and_an_answer_that_opens_like_it_is(remark
     assert read({"prompt": "Due?", "chosen": remark, "rejected": WRONG})[0] == [
         f"{remark} > {WRONG}"
     ]
+
+
+def test_one_judgement_may_correct_another():
+    row = {"prompt": "Review this mail.", "completion": "Relevant", "correction": "Irrelevant"}
+    assert read(row)[:2] == (["Irrelevant > Relevant"], [])
 
 
 @pytest.mark.xfail(strict=True, reason="a fact of the matter, such as `billable`, looks the same")

@@ -253,7 +253,7 @@ def _correction(value: Any, answer: str) -> Rating:
             return Rating.UNCLEAR
         return Rating.PLAIN if given == _number(word) else Rating.BAD
     is_verdict = PRAISE.fullmatch(word) or BLAME.fullmatch(word)
-    return Rating.UNCLEAR if is_verdict or is_remark(word) else Rating.BAD
+    return Rating.UNCLEAR if is_verdict or is_remark(word, _word(answer)) else Rating.BAD
 
 
 def _beside(answer: str, kind: Kind, word: str) -> Rating:

@@ -13,7 +13,7 @@ EMPTY = re.compile(
 )
 PART = (
     r"(?:answer|response|reply|advice|tone|wording|sentence|paragraph|line|bit|citation|caveat"
-    r"|disclaimer|example|detail|jargon|english|question|point|opening|ending)s?\b"
+    r"|disclaimer|example|detail|jargon|english|point|opening|ending)s?\b"
 )
 IT = rf"(?:(?:this|that|it|(?:\w+ ){{,2}}{PART})(?:'s| is| was| seems)?(?:n't)? )?"
 VERY = (
@@ -30,7 +30,7 @@ SAY = (
     r"(?:say|mention|cite|quote|explain|answer|address|ask|warn|refer|read|promise|advise|state"
     r"|give (?:\w+ )?advice)"
 )
-EDIT = r"(?:add|remove|delete|drop|cut|fix|change|update|include|use|avoid|skip|needs?|lacks?|no)"
+EDIT = r"(?:add|remove|delete|drop|cut|fix|change|update|include|use|avoid|skip|needs?|lacks?)"
 FORMS = (
     rf"{IT}{VERY}{JUDGED}(?:\W*$|[,.;:!]| [-\u2013\u2014]| (?:but|for|about|since|because|{PART}))",
     rf"{IT}{VERY}too (?!late|early|soon|few|many|old|young)\w+",
@@ -42,12 +42,14 @@ FORMS = (
     rf"(?:please )?(?:never {SAY}|{EDIT} (?:\w+ ){{,2}}{PART}|(?:mention|fix) the\b)",
     r"(?:please )?(?:be (?:more|less)|(?:make|keep) it \w+er)\b",
     r"(?:please )?(?:re(?:phrase|word|write|do)|shorten|soften|simplify|clarify)\b",
-    r".*\b(?:hallucinat|typos?\b|spelling|the (?:ai|(?:chat)?bot|llm)\b|(?:not|never) say this)",
+    r"hallucinat|typos?\b|spelling (?:mistake|error)|the (?:ai|(?:chat)?bot|llm) (?!act\b)",
+    r"(?:i|we) (?:would )?(?:not|never) say this",
     rf"{SAY} .* instead\b",
 )
 REMARK = re.compile("|".join(FORMS))
 
 
-def is_remark(text: str) -> bool:
-    """Takes it in lower case."""
-    return not EMPTY.sub("", text) or bool(REMARK.match(text.replace("\u2019", "'")))
+def is_remark(text: str, answer: str) -> bool:
+    """Takes both in lower case. Where the answer is a judgement too, so may the better one be."""
+    own, old = (REMARK.match(each.replace("\u2019", "'")) for each in (text, answer))
+    return not EMPTY.sub("", text) or bool(own and not old)
