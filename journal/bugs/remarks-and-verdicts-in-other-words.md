@@ -9,11 +9,13 @@
 | model-labelled, and written before the rules | held back, where it should be | held back, though sound |
 |---|---|---|
 | Corrections, by the old list | 0 of 50 | 0 of 50 |
-| **By grammar** | 34 of 50 | 1 of 50, and 1 of 1,233 sentences of licences and manuals |
+| **By grammar** | 34 of 50, and 33 once it was narrowed | 1 of 50, and 1 of 1,239 sentences of licences and manuals |
 | Flags: every unread one, by reasoning | 30 of 30 | 30 of 30 |
 | **Verdicts with no other subject** | 15 of 30, and 19 once these had been seen | 0 of 30 |
 
 The rules were fitted to 80 other corrections and 32 other names. The sound corrections open like remarks on purpose. One author wrote the sets and the rules, so these figures flatter. Taking any flag whose name has a judge in it was rejected by reasoning: `attorney_client_privilege` and `expert_witness` would cost a file all its rows.
+
+It was narrowed after a reading for sound answers that it would cost: "Great question!", "No reply is needed", and "Irrelevant" in place of "Relevant".
 
 **What has no cure.** "Ask for the lease first" is a remark to the assistant, and also an answer to "What should I do?". `gold: false` rates an answer in one file, and is a client's tier in the next. To obey them is to drop the sound rows that look the same.
 

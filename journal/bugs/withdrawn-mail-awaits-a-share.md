@@ -4,6 +4,6 @@
 
 **Cause,** by reading. What the share's mail may quote is still to be prepared, and the first epoch waits for all such text.
 
-**Open.** No fix was tried. Nothing is lost, and merely not waiting would lose the quoted text again.
+**Open.** No fix was tried. Nothing is lost, and merely not waiting would lose the quoted text again. A cure needs the listing to keep digests of the sentences that each mail file says and quotes. A mere list of the files that quote anything would pass the test, and spare no real share.
 
 **Test.** The expected failure of `test_an_exclusion_makes_no_office_wait_for_a_share`.

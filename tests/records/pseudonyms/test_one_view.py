@@ -149,3 +149,13 @@ def test_a_mark_on_one_case_holds_for_no_other_documents(office):
     rows = [row | {"documents": [f"The notice was served on day {n}."]} for n in range(3)]
     rows[0]["do_not_train"] = True
     assert len(office.texts(office.prepare(rows, KEEP_NAMES))) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows are not joined by number")
+def test_a_rating_in_another_file_holds_back_the_answer_of_its_number(office, tagged):
+    rows = [{"id": n, "prompt": f"When is reply {n} due?", "completion": "Soon."} for n in (7, 8)]
+    (office.write(rows) / "ratings.csv").write_text("id,rating\n7,bad\n")
+    snapshot = office.prepare(rows, KEEP_NAMES)
+    if "ratings.csv" not in snapshot.report.skipped:
+        pytest.fail("the file is not named")
+    assert "reply 7" not in shown(office, snapshot)
