@@ -18,7 +18,7 @@ from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.messages import Ended, Message
 from splitlap.protocol.salvage import Origin, Unsaved
 from splitlap.protocol.shard import kept
-from splitlap.protocol.tier_messages import Copied
+from splitlap.protocol.tier_messages import Copied, Report
 from splitlap.server import peers
 from splitlap.server.collective import CollectiveError, Meeting
 from splitlap.server.committer import (
@@ -35,7 +35,7 @@ from splitlap.server.health import HUNG
 from splitlap.server.member import Member
 from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller, first_of
-from splitlap.server.resizing import require_rank
+from splitlap.server.resizing import require_cover, require_rank
 from splitlap.server.salvaging import (
     AtMerge,
     Salvaged,
@@ -348,6 +348,8 @@ class Tier:
             self._from_leader(server, message)
 
     def _to_leader(self, leader: str, message: Message) -> None:
+        if isinstance(message, Report):
+            self._rules.reported(message.load)
         if isinstance(message, Copied) and self.log.stranded:
             self._to_leader(leader, peers.Stranded(self.log.stranded))
         if leader == self.name:
@@ -531,6 +533,7 @@ class Tier:
         self._prepared = job, await self._load(job, commit.start, fetch)
         base = self._prepared[1]
         await require_rank(self.watch, job, base.job)
+        await require_cover(self.watch, job, base.job, self._engine.folder)
         record, offers = base.record, self._survives(commit) and self._may_salvage(commit)
         del base
         self._rules.prepared(await self._offer(commit, record) if offers else None)
