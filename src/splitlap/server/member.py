@@ -58,12 +58,13 @@ from splitlap.server.salvaging import (
     packed_lines,
     weights_digest,
 )
-from splitlap.server.scored_weights import ScoredWeights
+from splitlap.server.scored_weights import ScoredWeights, Unfinished
 from splitlap.server.shared_block import Folded, PartialMerge, SharedBlock
 from splitlap.server.worker import Done, Item, Sizes, Task, added
-from splitlap.storage.contents import Contents, in_room
+from splitlap.storage.contents import Contents
 from splitlap.storage.events import EventLog
 from splitlap.storage.room import Room
+from splitlap.storage.tensor_files import in_room
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.codec import CodecError, first_layers
 from splitlap.wire.credentials import Credentials
@@ -86,12 +87,21 @@ class Taken(NamedTuple):
 
 @dataclass(frozen=True)
 class AtBarrier:
-    weights: Tensor
+    """All its tensors are in the room."""
+
     optimizer: dict[str, Tensor]
-    client: Tensor
     client_optimizer: dict[str, Tensor]
+    blocks: dict[str, Tensor]
     digest: str
     rounding: str  # a digest of `client`, which processors may round differently
+
+    @property
+    def weights(self) -> Tensor:
+        return self.blocks["server"]
+
+    @property
+    def client(self) -> Tensor:
+        return self.blocks["client"]
 
 
 class Member:
@@ -136,7 +146,7 @@ class Member:
             saved_block = m.Block(base.record.block, self._whole_block(base), True, keep=True)
             is_same = since.at.job == begin.job and since.record.block == start.record.block
             self.shard.feed.go_on(saved_block, since.at.news if is_same else {})
-        self._scored = ScoredWeights(base.client, base.server, self._copy_for_passes)
+        self.scored = ScoredWeights(base.client, base.server, self._copy_for_passes)
         self._reference = Reference(self._starting_model)
         self._lacking_start: set[int] = set()  # the links of offices with feedback that need it
         self._decoding = asyncio.Lock()
@@ -167,6 +177,7 @@ class Member:
         self._tier = executor("tier", 1)
         self._merger = executor("merge", 1)
         self._folder = executor("fold", 1)
+        self._saver = executor("save", 1)
         self._shared = self._merger.submit(
             SharedBlock, begin.job, start, replica._collective.twin, sizes.shape[2], begin.current
         )
@@ -182,8 +193,8 @@ class Member:
 
         def copy() -> AtBarrier:
             blocks = self._in_room({"client": start.client, "server": start.server})
-            above, below = start.optimizer, start.client_optimizer
-            return AtBarrier(blocks["server"], above, blocks["client"], below, *at.digests)
+            self._gathered = self._in_room(start.optimizer), self._in_room(start.client_optimizer)
+            return AtBarrier(*self._gathered, blocks, *at.digests)
 
         self.log_heads.before_barrier()
         self.log.write("cut", self.generation, checkpoint=self._begin.next_checkpoint)
@@ -271,12 +282,15 @@ class Member:
             self.unsaved.committed()
             assert self.at_barrier is not None
             saved, self.at_barrier = self.at_barrier.result(), None
-            self._scored.note_commit(saved.client, saved.weights)
+            self.scored.note_commit(saved.client, saved.weights)
         elif isinstance(message, t.StartEvaluation) and message.latecomers:
             self.poller.spawn(self._score_earlier(message))
             return
         elif isinstance(message, t.StartEvaluation):
-            self._scored.begin(message.is_ahead)
+            self.scored.begin(message.is_ahead)
+            if not message.is_ahead:
+                checkpoint = self.job, self._begin.restore, self.shard.checkpoint
+                self.scored.keep_until_end(checkpoint, self.shard.feed.saved.payload)
         elif isinstance(message, t.Close) and message.barrier is not None:
             self.log_heads.before_barrier()
         self.shard.from_leader(cast(t.ToShardMessage, message), time.monotonic())
@@ -299,12 +313,23 @@ class Member:
         return (codec.encode_block if is_trained else codec.encode_untrained)(saved.client)
 
     async def _score_earlier(self, order: t.StartEvaluation) -> None:
-        if (start := await self._earlier(order.kept)) is None:
+        is_needed = any(x.client in order.latecomers for x in self.shard.sessions.values())
+        if not (is_needed and (earlier := await self._to_score(order.kept))):
+            self.scored.end()
             self.to_leader(t.Scored())
             return
-        self._scored.begin_earlier(start.client, start.server)
-        self.shard.start_scoring(order, self._whole_block(start))
+        self.scored.begin_earlier(earlier)
+        self.shard.start_scoring(order, earlier.whole_block)
         self.poller.soon()
+
+    async def _to_score(self, number: int) -> Unfinished | None:
+        checkpoint = self.job, self._begin.restore, number
+        if self.scored.unfinished and self.scored.unfinished.checkpoint == checkpoint:
+            return self.scored.unfinished
+        if (saved := await self._earlier(number)) is None:
+            return None
+        blocks = saved.client, saved.server
+        return Unfinished(checkpoint, self._whole_block(saved), lambda: blocks)
 
     def report(self, wire_bytes: int, rss_bytes: int) -> ServerLoad:
         now, busy = time.monotonic(), self.lanes.busy_seconds
@@ -357,7 +382,8 @@ class Member:
         self._tier.shutdown(wait=False, cancel_futures=True)
         self._merger.shutdown(wait=False, cancel_futures=True)
         self._folder.shutdown(wait=False)
-        self._scored.close()
+        self._saver.shutdown(wait=False, cancel_futures=True)
+        self.scored.close()
 
     def _set_limit(self, link: int) -> None:
         """A message as large as a contribution is read only while it has credit."""
@@ -465,7 +491,7 @@ class Member:
                 self.to_leader(replace(closed, lines=packed_lines(lines)))
             case Send(t.Scored(scores, marks) as part):
                 if not (scores or marks):
-                    self._scored.end()
+                    self.scored.end()
                 self.to_leader(part)
             case Send(message):
                 self.to_leader(message)
@@ -618,7 +644,7 @@ class Member:
         items = [self._item(x.client, payload, held_out=True) for x, payload in work.requests]
         for item, (session, _) in zip(items, work.requests, strict=True):
             item.reference = session.reference
-        task, making = Task("held out", items), self._scored.weights()
+        task, making = Task("held out", items), self.scored.weights()
 
         async def run() -> Done:
             if work.of_base and self.job.model.adapter == "full":  # which starts from the base
@@ -705,14 +731,16 @@ class Member:
         self._run(self._tier, self._stepped, self._next_for_passes, before, self._served)
         if keeping := self._gatherings.close(close):
             above = self._tier.submit(self._or_leave, self._server_at_merge, keeping)
+            below = self._merger.submit(self._shared_weights)
             if keeping.awaits_moments:
                 self._run(self._merger, None, self._gather, above)
             self._run(self._merger, partial(self._keep, keeping), self._at_merge, above, keeping)
             if keeping.gathers and not keeping.awaits_moments:
                 self._run(self._merger, None, self._gather, above)
         if close.barrier is not None:
-            self._scored.note_barrier(self._newest_shared, self._tier.submit(self._server_block))
-            self.at_barrier = self._run(self._merger, None, self._copy_state, above)
+            self.scored.note_barrier(self._newest_shared, self._tier.submit(self._server_block))
+            blocks = self._saver.submit(self._copy_blocks, above, below)  # while the moments cross
+            self.at_barrier = self._run(self._merger, None, self._with_moments, blocks)
             self.poller.spawn(self._report_copied(self.at_barrier))
 
     def _start_merge(self, step: s.Step) -> None:
@@ -938,13 +966,20 @@ class Member:
         blocks = taken.weights, shared.held, shared.replica.weights
         return AtMerge(self.job, *blocks, self._gathered, unstepped, self.shard.feed.news)
 
-    def _copy_state(self, server: Future[Taken]) -> AtBarrier:
-        weights, shared = server.result().weights, self._shared.result()
-        digest = weights_digest(weights, shared.replica.weights)
-        blocks = self._in_room({"client": shared.held, "server": weights})
-        above, below = self._gathered  # by this merge
-        rounding = weights_digest(shared.held)
-        return AtBarrier(blocks["server"], above, blocks["client"], below, digest, rounding)
+    def _shared_weights(self) -> tuple[Tensor, Tensor]:
+        """Returns the shared block as offices hold it, and unrounded."""
+        return self._held(), self._shared.result().replica.weights
+
+    def _copy_blocks(
+        self, server: Future[Taken], shared: Future[tuple[Tensor, Tensor]]
+    ) -> AtBarrier:
+        weights, (held, unrounded) = server.result().weights, shared.result()
+        blocks = self._in_room({"client": held, "server": weights})
+        return AtBarrier({}, {}, blocks, weights_digest(weights, unrounded), weights_digest(held))
+
+    def _with_moments(self, copied: Future[AtBarrier]) -> AtBarrier:
+        own = copied.result()
+        return AtBarrier(*self._gathered, own.blocks, own.digest, own.rounding)  # by this merge
 
     def _state(self, replica: Replica) -> dict[str, Tensor]:
         if len(self._begin.members) == 1:  # so nothing is gathered

@@ -45,6 +45,7 @@ from splitlap.server.salvaging import (
     origin_of,
     shared_out,
 )
+from splitlap.server.scored_weights import Unfinished
 from splitlap.server.supplies import NotSupplied
 from splitlap.server.watch import GenerationOver, Notices, Watch
 from splitlap.storage.checkpoints import Reference
@@ -92,6 +93,7 @@ class Tier:
         self.anchors = kept.Kept()  # which it may inherit while its engine loads
         self._releases: set[asyncio.Future[None]] = set()  # of the leader's lease, under way
         self._unsaved: Unsaved[AtMerge] | None = None  # of its last generation
+        self._unfinished: Unfinished | None = None  # likewise
         self._defect: tuple[Origin, str] = (), ""  # the last, with the generation that it ended
         self._untrained: Contents | None = None  # until the first checkpoint: drawing it is slow
         # What lasts until the next `End`.
@@ -156,7 +158,7 @@ class Tier:
         """Waits until this server is a member, the job ends, or the others go on without it."""
         while (
             self.member is None
-            and self.watch.commit.final is None
+            and not self.watch.commit.ending
             and self.watch.commit.generation <= self._invited_to
             and not self._rules.is_kept_out
         ):
@@ -192,7 +194,7 @@ class Tier:
             leader=commit.leader,
             job=watch.job,
             stop_requested=watch.stop_requested,
-            ended=commit.final is not None,
+            ended=commit.ending is not None,
             seen_at=watch.seen_at,
             obstacle=watch.obstacle,
             unwritten_since=watch.unwritten_since,
@@ -303,6 +305,8 @@ class Tier:
     def _clear_away(self) -> None:
         while self._tasks:
             self._tasks.pop().cancel()
+        if self.member:
+            self._unfinished = self.member.scored.unfinished
         self.member = self.notices.status = self._committer = self._prepared = self._origin = None
         self._cleanup.close()
         self.meeting.clear()
@@ -315,7 +319,7 @@ class Tier:
         watch, holder = self.watch, None
         with suppress(RegistryUnavailable):
             await watch.look()
-            if watch.commit.final is not None:
+            if watch.commit.final and watch.commit.ending:
                 watch.publish(HEAD_FILE, watch.commit)  # the leader's disk may be slow
                 watch.publish(STATUS_FILE, watch.commit.final)
             elif stands:
@@ -527,7 +531,7 @@ class Tier:
 
         commit, job = await self.watch.take_commit(), self.watch.job
         self._engine.require_model(commit)
-        if commit.final is not None:
+        if commit.ending:
             raise GenerationOver("the job has ended")
         await require_workable(job, self.watch, self._engine, lambda: self._load(job, None, fetch))
         self._prepared = job, await self._load(job, commit.start, fetch)
@@ -569,12 +573,12 @@ class Tier:
 
     async def _see_through(self, committer: Committer) -> None:
         await first_of(committer.finished.wait(), committer.poller.failure(), self._report())
-        if (final := self.watch.own_commit.final) is not None:
-            self.notices.publish(final)
-            assert final.ending
+        commit = self.watch.own_commit
+        if commit.final and commit.ending:
+            self.notices.publish(commit.final)
             for server in committer.leader.servers:
-                self._send(server, peers.Over(final.ending))
-        self._rules.finished(final is not None, time.monotonic())
+                self._send(server, peers.Over(commit.ending))
+        self._rules.finished(commit.ending is not None, time.monotonic())
 
     def _replicate(self, checkpoint: int) -> None:
         self._rules.replicate(checkpoint, time.monotonic())
@@ -648,6 +652,7 @@ class Tier:
             own = await asyncio.to_thread(shared_out, own, begin, start, met, room)
         member = await engine.member(begin, start, own, met, self.log, to_leader, earlier, room)
         self.member, self._unsaved = member, member.unsaved
+        member.scored.unfinished, self._unfinished = self._unfinished, None
         member.link_to_others(self.watch.server.credentials, self.watch.commit.job)
         self._cleanup.callback(engine.remains.add, member)
         self._cleanup.callback(member.close)
