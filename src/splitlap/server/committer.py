@@ -20,6 +20,7 @@ from splitlap.protocol.leader.at_rest import saved_figures
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import Finish, Halt, HandOn, KeepScores, Persist, ToShard
 from splitlap.protocol.leader.overview import overview
+from splitlap.protocol.leader.round_crew import haste_of_round
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle import endings
 from splitlap.protocol.lifecycle.commands import Arrive, Close, End, Open, Save, Score
@@ -132,8 +133,9 @@ async def open_generation(
     past = rollback, commit.marks, restore
     upgraded = watch.server.upgraded.is_set()
     begin = Begin(commit.generation, job, addresses, commit.start, *past, upgraded=upgraded)
-    is_round = bool(commit.updated(start.record).history.rounds.pupils)
-    begin = replace(begin, current=watch.server.current.is_set(), is_round=is_round)
+    history = commit.updated(start.record).history
+    begin = replace(begin, is_round=bool(history.rounds.pupils), haste=haste_of_round(job, history))
+    begin = replace(begin, current=watch.server.current.is_set())
     return replace(begin, salvage=salvage, next_checkpoint=commit.next_checkpoint)
 
 
