@@ -200,3 +200,14 @@ def test_a_version_waits_for_the_one_ration_that_a_slow_server_gets_at_a_time() 
     batching.tallies["slow"] = Tally(slots_received=1, done=1, slots_wanted=9)
     assert batching.is_full(8, {"slow"})
     assert not batching.grant(99, {"slow"}, paces, hurry=True)
+
+
+def test_a_slow_server_gets_a_slot_though_expiring_trips_fill_every_batch() -> None:
+    batching, paces = Batching(["quick", "slow"]), {"quick": 1, "slow": 30}
+    batching.tallies = {"quick": Tally(done=1), "slow": Tally(slots_wanted=1)}
+    assert not batching.grant(1, {"slow"}, paces)
+    batching.close(1)
+    batching.tallies["quick"] = Tally(scheduled=1, expiring=1)
+    assert batching.grant(1, {"slow"}, paces) == {"slow": 1}
+    batching.tallies["slow"] = Tally(slots_received=1, done=1, slots_wanted=1)
+    assert not batching.grant(1, {"slow"}, paces)

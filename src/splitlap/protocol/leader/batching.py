@@ -32,6 +32,7 @@ class Batching:
         self._most_excess = 0
         self._granted = dict.fromkeys(servers, 0)
         self._rationed: set[str] = set()  # servers that were slow when they last got slots
+        self._passed_over: list[str] = []  # they wanted slots in the last version, and had none
 
     def total(self, count: str) -> int:
         return sum(map(attrgetter(count), self.tallies.values()))
@@ -56,8 +57,10 @@ class Batching:
         queue: list[tuple[tuple[float, ...], str, int, int]] = []
         longest = max((x for server, x in paces.items() if server not in slow), default=0)
         grants: Counter[str] = Counter()
-        for server, tally in self.tallies.items() if free > 0 else ():
-            coming = self._in_transit(server)
+        # Expiring trips take slots unasked, and may leave none in any version.
+        owed = [server for server in self._passed_over if server in slow]
+        for server in self.tallies if free > 0 else owed:
+            tally, coming = self.tallies[server], self._in_transit(server)
             if (ask := tally.slots_wanted - coming) <= 0:
                 continue
             if server not in slow:
@@ -65,12 +68,13 @@ class Batching:
                 heappush(
                     queue, (self._place(server, held, paces[server], longest), server, held, ask)
                 )
-            elif free > 0 and not (hurry or tally.scheduled or coming):
+            elif (free > 0 or server in owed) and not (hurry or tally.scheduled or coming):
                 # What it can do while the others do the rest, and at least one, or it never ends.
                 share = free / sum(paces[server] / pace for pace in paces.values())
                 grants[server] = min(ask, max(1, int(share)))
                 self._granted[server] += grants[server]
                 self._rationed.add(server)
+                self._passed_over = [each for each in self._passed_over if each != server]
                 free -= grants[server]
         while queue and free > 0:
             _, server, held, ask = heappop(queue)
@@ -113,6 +117,9 @@ class Batching:
         self._most_excess = self.max_lag * batch
         self._counted = max(min(joined, self._counted + batch), joined - self._most_excess)
         self.closing = set(self.tallies)
+        self._passed_over = [
+            x for x, own in self.tallies.items() if own.slots_wanted and not own.done
+        ]
 
     def is_idle(self, admitting: bool) -> bool:
         """Tells whether no more work can reach the open version."""
