@@ -209,6 +209,8 @@ class Measures:
 
         The data plan ties a client's rate to its data, unless a limit ends the job sooner.
         """
+        if self._is_round:
+            return self.rounds.sizes[client] if client in self.crew.pupils else 0
         return 1 if self.job.train.has_limit else self.work_left(client)
 
     def work_left(self, client: str) -> int:

@@ -231,15 +231,16 @@ class Pipeline:
         redone = [trip for trip in self.expiring(now) if trip.redone]
         return sum(trip.in_pass or not self._refresh_renews(trip) for trip in redone)
 
-    def is_awaited(self, running: Sequence[object]) -> bool:
-        """Tells whether a round's version waits for this server, whose passes share its cores.
+    @property
+    def spares_cores(self) -> bool:
+        """Whether work for later versions is to wait while the open one has passes here.
 
-        Work for later versions can then wait for the step, when all lanes are idle.
+        In a round each server is idle for a part of every version, and wide passes share its cores.
         """
-        if not (self._is_in_round and self.costs.pass_size == 1):
-            return False
-        ready = any(trip.stage is Stage.AWAITS_LANE for trip in self._ready)
-        is_due = ready and self.version == self.weights_version
+        return self._is_in_round and self.costs.pass_size == 1
+
+    def _is_awaited(self, running: Sequence[object]) -> bool:
+        is_due = bool(self._ready) and self.version == self.weights_version
         return is_due or any(map(_makes_a_gradient, running))
 
     def next_pass(
@@ -358,7 +359,7 @@ class Pipeline:
         lag, free_lanes = self.version - self.weights_version, self.costs.lanes - len(running)
         if not self.arrived or (lag and lag >= self.bound):
             return None
-        if self.bound and self.is_awaited(running):
+        if self.bound and self.spares_cores and self._is_awaited(running):
             return None
         if self.most_old_weights < self.bound and len(self.old_weights()) >= self.most_old_weights:
             return None  # since the next step would make these weights one more
