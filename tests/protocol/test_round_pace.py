@@ -7,8 +7,9 @@ from benchmarks.studies.round_pace import Case, measure
 from simulator.mixed import simulate_mixed
 
 
-@pytest.mark.parametrize(("pupils", "batch"), [(24, 8), (1, 1)])
+@pytest.mark.parametrize(("pupils", "batch"), [(24, 8), (1, 1), (1, 2)])
 def test_a_step_waits_for_one_pass_of_the_slowest_server(pupils, batch):
+    """A lone pupil's server has to borrow lanes for that."""
     case = Case(offices=40, pupils=pupils, batch=batch, versions=15)
     pace = measure(case)
     assert pace.seconds < case.step + 1.4 * max(SLOWNESS) * case.trip

@@ -71,7 +71,7 @@ class Pipeline:
         self.ration = 0  # if it is slow, the most micro-batches in a pass, and the most slots
         self.slowest_seconds = 0.0  # that any office has taken to answer
         self._parked = 0
-        self._is_in_round = False
+        self._is_in_round = self.has_lenders = False
         self._places = count()
         self._last_kind = "forward"
 
@@ -333,6 +333,8 @@ class Pipeline:
         # The version waits for its longest backward pass, so those also count on lanes that a
         # shorter kind is about to leave.
         long = sum(isinstance(each, Pass) and each.kind == "backward" for each in running)
+        if long and self.spares_cores and self.has_lenders:  # whose cores it would not share
+            return None
         trips = trips[: self._share(len(ready), self.costs.lanes - long)]
         aged = any(trip.redone or trip.computed_at != version for trip in trips)
         for trip in trips:

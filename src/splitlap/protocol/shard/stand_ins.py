@@ -111,7 +111,9 @@ class StandIns:
         """Starts a pass that a version needs, or else a target that a later version may."""
         task = self._next_drawn()
         may_add = is_training and (has_time or self._targets_earned > 0)
-        if self.pipeline.spares_cores and (self.pipeline.scheduled() or self._draws or self._running):
+        if self.pipeline.spares_cores and (
+            self.pipeline.scheduled() or self._draws or self._running
+        ):
             may_add = False
         while task is None and may_add and self._untargeted:
             if task := self._target_pass(*self._untargeted.popleft()):
