@@ -54,7 +54,10 @@ class Slice:
         middle = (begin + end) / 2
         trips, loads = (self._within(kind, begin, end) for kind in ("apply", "load"))
         ages = [trip["applied_at"] - trip["computed_at"] for trip in trips]
-        undone, times = self._undone(trips), [begin, *(trip["time"] for trip in trips), end]
+        undone, times = (
+            undone_among(trips, self._logged["resume"]),
+            [begin, *(trip["time"] for trip in trips), end],
+        )
         saved = Counter(x["client"] for x in trips) - Counter(x["client"] for x in undone)
         return {
             "slice_seconds": end - begin,
@@ -73,15 +76,15 @@ class Slice:
     def _within(self, kind: str, begin: float, end: float) -> list[Event]:
         return [event for event in self._logged[kind] if begin < event["time"] <= end]
 
-    def _undone(self, trips: list[Event]) -> list[Event]:
-        """Picks the trips past a version from which a later generation resumed."""
-        resumes = self._logged["resume"]
-        starts = {x["generation"]: x.get("salvaged_version", x["version"]) for x in resumes}
-        return [
-            trip
-            for trip in trips
-            if any(trip["generation"] < n and trip["applied_at"] >= starts[n] for n in starts)
-        ]
+
+def undone_among(trips: list[Event], resumes: list[Event]) -> list[Event]:
+    """Picks the trips past a version from which a later generation resumed."""
+    starts = {x["generation"]: x.get("salvaged_version", x["version"]) for x in resumes}
+    return [
+        trip
+        for trip in trips
+        if any(trip["generation"] < n and trip["applied_at"] >= starts[n] for n in starts)
+    ]
 
 
 def _mean(values: list[Any]) -> float | None:

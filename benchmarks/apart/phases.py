@@ -129,9 +129,11 @@ def _rounds(run: Record) -> Iterator[Phase]:
 def _ending(run: Record) -> Iterator[Phase]:
     moments, operator = run.directed, run.offices[0]
     if stopped := moments.get("stopped"):
-        yield Phase(
-            "`stop`", stopped, lasts(run.events("server scores", stopped, moments["ended"]))
+        yield Phase("`stop`", stopped, {operator: moments["ended"]})
+        scored = lasts(
+            run.events("server scores", stopped, moments.get("scored", moments["ended"]))
         )
+        yield Phase("... until its model is scored", stopped, scored)
     if finished := moments.get("finished"):
         scored = lasts(run.events("server scores", moments["resumed"], finished))
         yield Phase("from `resume` to the verdict", moments["resumed"], scored)

@@ -11,6 +11,7 @@ import numpy as np
 
 from benchmarks.apart.phases import STEP_PARTS, Phase, phases, why_last
 from benchmarks.apart.record import Event, Record
+from benchmarks.slices import undone_among
 
 Row = Sequence[object]
 SHORTEST_STRETCH = 0.1  # of the longest
@@ -45,8 +46,10 @@ def table(folder: Path) -> str:
     parts = (
         _limit(run, calm),
         _paces(run, stretches),
+        _generations(run),
         _phases(run),
         _steps(run, calm),
+        _round_steps(run),
         _trips(run, calm),
         _cores(run, calm),
         _servers(run, calm),
@@ -95,14 +98,19 @@ def _limit(run: Record, calm: list[tuple[float, float]]) -> Iterator[Row]:
     yield f"the limit: {counted}, at the servers' peak", "", "", f"{most:.1f}", "", ""
 
 
-def _trip_seconds(run: Record, spans: Iterable[tuple[float, float]]) -> list[float]:
-    """Times each from its first arrival at a server until the office's backward pass has ended."""
+def _trip_seconds(run: Record) -> Iterator[tuple[float, float, bool]]:
+    """Yields when an office's backward pass ended, and the time since the trip first arrived.
+
+    The last value says whether the office had ended that trip before, so that it was undone.
+    """
     arrived: dict[tuple[str, int, int], float] = {}
     for trip in run.events("server accept"):
         arrived.setdefault((trip["client"], trip["epoch"], trip["index"]), trip["time"])
-    ends = _during(run, "office apply", spans)
-    keyed = (((x["client"], x["epoch"], x["index"]), x["time"]) for x in ends)
-    return [at - arrived[key] for key, at in keyed if key in arrived]
+    ended = set()
+    for trip in run.events("office apply"):
+        if (key := (trip["client"], trip["epoch"], trip["index"])) in arrived:
+            yield trip["time"], trip["time"] - arrived[key], key in ended
+            ended.add(key)
 
 
 def _typical_and_slowest(seconds: list[float]) -> list[str]:
@@ -120,8 +128,14 @@ def _paces(run: Record, stretches: list[Stretch]) -> Iterator[Row]:
         "lanes busy",
         "a trip, s",
         "slowest 1%",
+        "trips done again",
+        "the others, s",
+        "slowest 1%",
     )
+    timed = list(_trip_seconds(run))
     for begin, end, servers, away in stretches:
+        trips = [(seconds, is_again) for at, seconds, is_again in timed if begin <= at <= end]
+        others = [seconds for seconds, is_again in trips if not is_again]
         counts = (len(run.events(f"server {x}", begin, end)) for x in ("apply", "anchor"))
         busy = fmean([x["busy_share"] for x in run.events("server load", begin, end)] or [np.nan])
         yield (
@@ -130,8 +144,22 @@ def _paces(run: Record, stretches: list[Stretch]) -> Iterator[Row]:
             away,
             *(f"{count / (end - begin):.1f}" for count in counts),
             f"{busy:.0%}",
-            *_typical_and_slowest(_trip_seconds(run, [(begin, end)])),
+            *_typical_and_slowest([seconds for seconds, _ in trips]),
+            len(trips) - len(others),
+            *_typical_and_slowest(others),
         )
+
+
+def _generations(run: Record) -> Iterator[Row]:
+    yield "generation", "from, s", "servers", "no trip before it for, s", "trips", "undone later"
+    resumes, last = run.events("server resume"), None
+    for generation in sorted({x["generation"] for x in resumes}):
+        own = run.events("server resume", generation=generation)
+        trips = run.events("server apply", generation=generation)
+        gap = f"{trips[0]['time'] - last:.0f}" if trips and last else ""
+        last = trips[-1]["time"] if trips else last
+        undone = len(undone_among(trips, resumes))
+        yield generation, f"{own[0]['time'] - run.started:.0f}", len(own), gap, len(trips), undone
 
 
 def _phases(run: Record) -> Iterator[Row]:
@@ -160,6 +188,25 @@ def _steps(run: Record, calm: list[tuple[float, float]]) -> Iterator[Row]:
     parts = [_typical_and_slowest([x.get(f"{y}_seconds", 0) for x in steps]) for y in STEP_PARTS]
     yield "typical", *(each[0] for each in parts)
     yield "slowest 1%", *(each[1] for each in parts)
+
+
+def _round_steps(run: Record) -> Iterator[Row]:
+    """The seconds are from one step to the next, and then the typical step's parts."""
+    head = "steps", "trips a step", "anchors a step", "typical, s", "slowest 1%", "mean"
+    yield "a round's generation", *head, *STEP_PARTS
+    for generation in sorted({x["generation"] for x in run.events("server round")}):
+        steps = run.events("server step", side="server", generation=generation)
+        ends = sorted({x["number"]: x["time"] for x in steps}.values())
+        if gaps := [later - earlier for earlier, later in pairwise(ends)]:
+            counts = (run.events(f"server {x}", generation=generation) for x in ("apply", "anchor"))
+            yield (
+                generation,
+                len(ends),
+                *(f"{len(each) / len(ends):.1f}" for each in counts),
+                *_typical_and_slowest(gaps),
+                f"{fmean(gaps):.2f}",
+                *(f"{median(x.get(f'{y}_seconds', 0) for x in steps):.2f}" for y in STEP_PARTS),
+            )
 
 
 def _trips(run: Record, calm: list[tuple[float, float]]) -> Iterator[Row]:
