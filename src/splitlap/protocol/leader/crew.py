@@ -179,7 +179,8 @@ class Crew:
         taught = {office for office in work.sizes.keys() - crew if self.turns.steps[office]}
         lacking = taught.difference(roll.held)
         self.resting = taught & self._ready
-        self.stops_clock = bool(awaited) and not crew
+        about_to_train = work.size_of(offices[OfficeState.AWAY] & roll.present)
+        self.stops_clock = bool(awaited) and not crew and about_to_train < LITTLE * work.total
         if has_had_share:
             self.turns.count_alone()  # the trips that were in flight
         if crew:
