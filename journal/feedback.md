@@ -160,3 +160,14 @@ An assistant rehearses those answers as chats, so there the check may flatter. I
 Accuracy is at least TRL's at every seed, and fewer bad answers fall. Prose keeps 132 to 151% of its gain. Feedback does not help it: the mixed job has a higher rate, and holds less prose out.
 KTO follows two to seven fewer instructions at each seed, which may be a small real cost. TRL's models were not asked.
 Ten of these twelve runs passed their audit. The checkpoints of the first seed's DPO and mixed runs were deleted before theirs, so *saved* and *complete* could not be shown there.
+
+## Unequal labels
+
+Does a reference point of 0 cost anything if few ratings are bad? Four fifths of that task's bad ratings were dropped, which left 400 good ones and 73 bad. TRL trained on them with each loss, in float32 and with equal weights, once. 150 pairs were scored.
+
+| TRL's `loss_type` | accuracy | bad answers less likely | good, nats | bad, nats | gain on prose |
+|---|---|---|---|---|---|
+| `kto` | 80.7% | 11% | +20 | +13 | -0.47 |
+| `apo_zero_unpaired`, which is ours | 82.7% | 12% | +20 | +13 | -0.44 |
+
+The two do not differ by more than one run can show. **Under both, most new bad answers became likelier.** TRL advises weighing the rarer label up, which splitlap does not do. Its own training, with the hold to the starting model, was not run on these rows, and nor were labels that are mostly bad.
