@@ -7,7 +7,7 @@ import torch
 
 from splitlap.job import Job, Model, Train
 from splitlap.learning.layout import Layout
-from splitlap.learning.step_size import Pace, Sums, hastened, step_size
+from splitlap.learning.step_size import Pace, Sums, step_size
 from splitlap.server.collective import Collective
 from splitlap.server.replica import Replica
 
@@ -28,8 +28,8 @@ def test_a_lag_shortens_a_step_and_says_so():
     [(5, 1, 2.5e-3), (5, 2, 5e-3), (5, 9, 8e-3), (2, 9, 3.2e-3), (1, 3, 2.5e-3), (1, 1, 5.3e-4)],
 )
 def test_haste_lengthens_a_step_on_few_tokens_as_far_as_the_weights_bear(scale, haste, rate):
-    job = hastened(job_with(optimizer="soap", schedule="constant", weight_scale=scale), haste)
-    step, _ = step_size(job, Sums(tokens=100, batches=1), Pace(0, fullest=2048))
+    job = job_with(optimizer="soap", schedule="constant", weight_scale=scale)
+    step, _ = step_size(job, Sums(tokens=100, batches=1), Pace(0, fullest=2048, haste=haste))
     assert step.rate == pytest.approx(rate, 0.01)
 
 

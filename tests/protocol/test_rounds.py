@@ -21,9 +21,11 @@ from splitlap.protocol.client import Client
 from splitlap.protocol.effects import Send
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader import rounds
+from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.leader.crew import Roll
 from splitlap.protocol.leader.measures import Measures
-from splitlap.protocol.leader.round_crew import haste_of_round
+from splitlap.protocol.leader.round_crew import RoundCrew, haste_of_round
 from splitlap.protocol.leader.rounds import Rounds
 from splitlap.protocol.ledger import ROUND_EPOCHS, Account, Record, is_round, number, place
 from splitlap.protocol.rounds import SHORT_LESSON, Offer, RoundBook, round_numbers
@@ -117,6 +119,24 @@ def test_only_a_round_with_little_to_undo_is_hastened_by_its_batch(pupils, right
     checks = dict.fromkeys(names, (Check(1, 1, Count(20, right, 20 - right)),))
     assert haste_of_round(job, History(rounds=book, checks=checks)) == haste
     assert haste_of_round(job, History(rounds=replace(book, pupils=()), checks=checks)) == 1
+
+
+def test_anchors_are_light_only_early_in_a_hasty_round_and_never_for_learnt_answers():
+    def anchored(right, left):
+        names, job = tuple(f"client-{n}" for n in range(16)), make_job(train(batch=128))
+        book = RoundBook(lessons=dict.fromkeys(names, (SHORT_LESSON,)), pupils=names)
+        checks = dict.fromkeys(names, (Check(1, 1, Count(20, right, 20 - right)),))
+        checks["learnt"] = (Check(1, 1, Count(20, 20)),)
+        start = Record(history=History(rounds=book, checks=checks))
+        crew = RoundCrew(job, start, Attendance(job, start))
+        crew.take(dict.fromkeys(names, (left, True)))
+        crew.follow(Roll(dict.fromkeys(checks, (0, 20)), 0, set(checks), set(checks), (), {}))
+        return crew.anchored["client-0"], crew.anchored["learnt"]
+
+    prose, learnt = anchored(right=15, left=30)
+    assert anchored(right=1, left=30) == anchored(right=1, left=17) == (prose / 4, learnt)
+    assert prose / 4 < anchored(right=1, left=10)[0] < prose
+    assert anchored(right=1, left=5) == (prose, learnt)
 
 
 def test_noise_and_contradiction_end_when_rounds_gain_nothing_and_block_nobody():

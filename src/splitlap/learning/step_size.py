@@ -8,8 +8,6 @@ import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from splitlap.job import Job, Train
 from splitlap.planning.pace import trip_tokens
 from splitlap.planning.recipe import NOISE_POWER, SMALL_WEIGHTS, noise
@@ -48,6 +46,7 @@ class Pace(NamedTuple):
     fullest: int = 0  # the most tokens with a loss that a batch has had, if they are counted
     share: float = 1  # of the rate, that a leader of release 0.4.0 may ask for
     number: float = math.inf  # of this step, from 1
+    haste: float = 1  # of a round: see `leader/round_crew.py`
 
 
 class Factors(NamedTuple):
@@ -55,6 +54,7 @@ class Factors(NamedTuple):
 
     rate: float = 1  # the job's, for this block
     lag: float = 1  # SOAP's whole step would overshoot on gradients of older weights
+    haste: float = 1  # a round with little to undo, in a model whose weights are large
     schedule: float = 1
     shared: float = 1  # LoRA's B makes up for A in the shared block
     undecayed: float = 1  # the shared block, in a job with no decay
@@ -90,30 +90,11 @@ def step_size(
         warm_up=warm_up(job.train, pace.number, shared=shared_width is not None),
     )
     if shared_width is None:
-        return _of_server(job, sums, factors)
+        return _of_server(job, sums, pace.haste, factors)
     return _of_merge(job, sums, factors, shared_width)
 
 
-def with_rate(job: Job, times: float) -> Job:
-    """Returns the job with so many times the servers' rate."""
-    return replace(job, train=replace(job.train, server_learning_rate=times * job.server_rate))
-
-
-def hastened(job: Job, haste: float) -> Job:
-    """Returns the job as the servers step it in a round that has little to undo.
-
-    Its rate is `haste` times as high, as far as the model's weights are large enough to bear that.
-    Few tokens shorten a step less, since they are all that a round has.
-    """
-    if haste == 1 or job.train.optimizer != "soap":
-        return job
-    scale = job.train.weight_scale or 1
-    borne = min(scale, HASTIEST * SMALL_WEIGHTS * scale / job.server_rate)
-    job = replace(job, train=replace(job.train, weight_scale=scale * haste**2))
-    return with_rate(job, max(1, min(haste, borne)))
-
-
-def _of_server(job: Job, sums: Sums, factors: Factors) -> tuple[Step, Factors]:
+def _of_server(job: Job, sums: Sums, haste: float, factors: Factors) -> tuple[Step, Factors]:
     """Adam's momentum is mostly older gradients, so a long version weighs more in that instead."""
     rate, optimizer = job.server_rate, job.train.optimizer
     means = max(1, sums.batches) if optimizer == "adam" else 1
@@ -121,7 +102,15 @@ def _of_server(job: Job, sums: Sums, factors: Factors) -> tuple[Step, Factors]:
     factors = factors._replace(rate=rate, lag=lag, batches=sums.batches / means)
     noisy = min(sums.tokens / sums.batches, NOISY_TOKENS)
     damping = STIFFNESS * rate * max(1, sums.batches) * noisy if optimizer == "soap" else 0
+    if damping:  # a few offices' answers are noisy, and the long steps are for flat directions
+        factors = factors._replace(haste=min(haste, _borne_haste(job)))
+        damping *= factors.haste * haste
     return Step(means / sums.tokens, _warm_rate(factors), damping, means=means), factors
+
+
+def _borne_haste(job: Job) -> float:
+    scale = job.train.weight_scale or 1
+    return max(1, scale * min(1, HASTIEST * SMALL_WEIGHTS / job.server_rate))
 
 
 def _of_merge(job: Job, sums: Sums, factors: Factors, width: int) -> tuple[Step, Factors]:
@@ -159,9 +148,10 @@ def _share_for_few_tokens(job: Job, sums: Sums, pace: Pace) -> float:
     """A whole step on few tokens would undo the prose in a model whose weights are small.
 
     It changes one with larger weights that much less, and a short one would half-learn its answers.
+    So it would in a round with haste, which has many answers and no other tokens.
     """
     share = min(share_for_padding(job, sums.padding), _share_for_answers(job, sums, pace))
-    return min(1, share * (job.train.weight_scale or 1))
+    return min(1, share * (job.train.weight_scale or 1) * pace.haste**2)
 
 
 def share_for_padding(job: Job, padding: float) -> float:

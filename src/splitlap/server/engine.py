@@ -14,7 +14,6 @@ from splitlap.learning.first_ranks import FirstRanks, ranks_of_round
 from splitlap.learning.layout import Layout, Learnt
 from splitlap.learning.model import Shape, describe, initial_weights
 from splitlap.learning.model_files import has_digest
-from splitlap.learning.step_size import hastened
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.salvage import salvage_fields
@@ -141,6 +140,7 @@ class Engine:
         self.lanes.forget_pace()  # a pause or a drain's last passes may have set it
         self.remains.free()
         replica = await asyncio.to_thread(self._replica, begin, start, collective)
+        replica.haste = begin.haste
         self.anchors.code_by(job.wire)
         self.anchors.generation = begin.generation
         parts = self.sizes, replica, self.lanes, self.anchors
@@ -176,8 +176,7 @@ class Engine:
         return member
 
     def _replica(self, begin: Begin, start: Contents, collective: Collective) -> Replica:
-        job = hastened(begin.job, begin.haste)
-        layout, block = self.shape.server, (job, collective, start.server, start.optimizer)
+        layout, block = self.shape.server, (begin.job, collective, start.server, start.optimizer)
         if begin.is_round and begin.current and (ranks := ranks_of_round(begin.job, layout)):
             return RoundReplica(FirstRanks(layout, ranks), *block, self.shape.width)
         return Replica(layout, *block, upgraded=begin.upgraded, current=begin.current)

@@ -135,6 +135,7 @@ class Replica:
     summed: Summed  # by the last step
     made = Made()
     factors = Factors()  # of its length
+    haste = 1.0  # of the generation's round
 
     def __init__(
         self,
@@ -265,7 +266,7 @@ class Replica:
         if self._job.train.optimizer == "soap":
             fullest = max(fullest, math.ceil(a_batch))
         sums = Sums(tokens, count / batch, age_sum / count, padding / count, learnt)
-        pace = Pace(progress, fullest, share, self._optimizer.steps + 1)
+        pace = Pace(progress, fullest, share, self._optimizer.steps + 1, self.haste)
         step, factors = step_size(self._job, sums, pace, self._shared_width)
         real = self._share_of_cover(total, merging or Merging()) if self._shared_width else 1
         is_short = real < 1 or (merging and self._must_wait(total, progress, step, merging))

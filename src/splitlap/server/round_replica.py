@@ -5,12 +5,12 @@ beside that of the whole block, which is carried along for the rest of the main 
 """
 
 import torch
+from msgspec.structs import replace
 from torch import Tensor
 
 from splitlap.job import Job
 from splitlap.learning.first_ranks import FirstRanks
 from splitlap.learning.kernels.buffers import empty_beside
-from splitlap.learning.step_size import with_rate
 from splitlap.planning.recipe import reach
 from splitlap.server.collective import Collective
 from splitlap.server.replica import FULLEST, Replica
@@ -35,8 +35,7 @@ class RoundReplica(Replica):
         self._at_start = weights.to(collective.device, copy=True)
         saved = (x for x in state if x.startswith(self._prefix) or x == FULLEST)
         own = {label.removeprefix(self._prefix): state[label] for label in saved}
-        at_rate = with_rate(job, reach(job.model.rank, width) / reach(ranks.ranks, width))
-        part = ranks.take(self._at_start)
+        at_rate, part = _at_rate_for(ranks.ranks, job, width), ranks.take(self._at_start)
         super().__init__(ranks.layout, at_rate, collective, part, own, upgraded=True)
         # The main pass's momentum would land long after its gradients, so it is let go.
         names, moments = set(self._optimizer.layout.names), earlier_moments(state).items()
@@ -54,3 +53,8 @@ class RoundReplica(Replica):
         own = {self._prefix + label: tensor for label, tensor in self._optimizer.state().items()}
         steps = torch.tensor(self._other_steps + self._optimizer.steps)
         return self._carried | own | self._own_state() | {STEPS: steps}
+
+
+def _at_rate_for(ranks: int, job: Job, width: int) -> Job:
+    rate = job.server_rate * reach(job.model.rank, width) / reach(ranks, width)
+    return replace(job, train=replace(job.train, server_learning_rate=rate))

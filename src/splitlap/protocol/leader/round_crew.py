@@ -8,8 +8,9 @@
    most answers right weighs one pupil more, or its like questions would get the pupils' answers.
 3. A step is as long for one wrong answer as for all, and would undo other offices'. So the rate is
    lower where most of each kind of the pupils' answers are right.
-4. While most of all answers are wrong there is little to undo. Steps then grow with the root of the
-   batch: the main pass's rate suits prose, and would leave many facts at chance.
+4. While most of all answers are wrong there is little to undo, and a round has *haste*: the root of
+   its batch, by which `step_size.py` lengthens its steps. The noise of a few heavy anchors would
+   keep many facts at chance, so they are light in its first half, and then bring the prose back.
 5. A round has no lag, which would cost most of its answers.
 """
 
@@ -24,10 +25,12 @@ from splitlap.protocol.ledger import Record
 from splitlap.protocol.rounds import SHORT_LESSON, Offer
 
 LEAST_RATE = 1 / 5  # of the job's
+LIGHTEST = 1 / 8  # of their weight. With no anchors, long steps can ruin a model
+LIGHT_UNTIL, HEAVY_FROM = 0.5, 0.8  # of the round
 
 
 def haste_of_round(job: Job, history: History) -> float:
-    """Applies rule 4 to the open round, if there is one. See `step_size.hastened`."""
+    """Applies rule 4 to the open round, if there is one."""
     book, counts = history.rounds, [own[-1].taught for own in history.checks.values() if own]
     if sum(each.wrong for each in counts) <= sum(each.right for each in counts):
         return 1
@@ -50,6 +53,7 @@ class RoundCrew(Crew):
         self._chats = {x: book.offers.get(x, Offer()).chats for x in book.pupils}
         self.pupils, self._share_left = frozenset(book.pupils), 1.0
         self._limit_left_at_start, self._apart = 0.0, set(start.apart)
+        self._of_limit, self._haste = 1.0, haste_of_round(job, start.history)
         checks = start.history.checks
         counts = [checks[office][-1].taught for office in book.pupils if checks.get(office)]
         odds = (1 if x.has_far_to_go else x.wrong / (x.right or 1) for x in counts)
@@ -81,10 +85,19 @@ class RoundCrew(Crew):
             stakes[office] *= 1 - chats / work[office][1]
         stakes = {office: stake for office, stake in stakes.items() if stake > 0}
         self._anchor(stakes, set(stakes), min(size, sum(stakes.values())))
-        for office in self.learnt.intersection(stakes) - here:
+        held = self.learnt.intersection(stakes) - here
+        for office in self.anchored.keys() - held:
+            self.anchored[office] *= self._lightness()
+        for office in held:
             self.anchored[office] += 1 / len(here)
         excess = max(1, sum(self.anchored.values()) / MOST_ANCHORED)
         self.anchored = {office: weight / excess for office, weight in self.anchored.items()}
+
+    def _lightness(self) -> float:
+        """Applies rule 4: the share of their weight that anchors have now."""
+        done = 1 - min(self._share_left, self._of_limit)
+        to_go = min(1, max(0, (HEAVY_FROM - done) / (HEAVY_FROM - LIGHT_UNTIL)))
+        return float(max(LIGHTEST, self._haste**-2) ** to_go)
 
     def _is_learnt(self, count: Count) -> bool:
         return count.right > count.wrong
@@ -99,5 +112,5 @@ class RoundCrew(Crew):
         A lower rate is a later place in it.
         """
         self._limit_left_at_start = self._limit_left_at_start or limit_left
-        of_limit = limit_left / self._limit_left_at_start if limit_left else 0
-        return 1 - self._rate * min(self._share_left, of_limit)
+        self._of_limit = limit_left / self._limit_left_at_start if limit_left else 0
+        return 1 - self._rate * min(self._share_left, self._of_limit)
