@@ -37,6 +37,12 @@ def haste_of_round(job: Job, history: History) -> float:
     return sqrt(batch_of_round(job, sum(book.lessons[office][-1] for office in book.pupils)))
 
 
+def lightness(haste: float, done: float) -> float:
+    """Applies rule 4: the share of their weight that anchors have, after that share of a round."""
+    to_go = min(1, max(0, (HEAVY_FROM - done) / (HEAVY_FROM - LIGHT_UNTIL)))
+    return float(max(LIGHTEST, haste**-2) ** to_go)
+
+
 def batch_of_round(job: Job, trips: int) -> float:
     return min(job.train.batch or 1, max(1, trips / _steps_for(trips)))
 
@@ -85,19 +91,14 @@ class RoundCrew(Crew):
             stakes[office] *= 1 - chats / work[office][1]
         stakes = {office: stake for office, stake in stakes.items() if stake > 0}
         self._anchor(stakes, set(stakes), min(size, sum(stakes.values())))
+        light = lightness(self._haste, 1 - min(self._share_left, self._of_limit))
         held = self.learnt.intersection(stakes) - here
         for office in self.anchored.keys() - held:
-            self.anchored[office] *= self._lightness()
+            self.anchored[office] *= light
         for office in held:
             self.anchored[office] += 1 / len(here)
         excess = max(1, sum(self.anchored.values()) / MOST_ANCHORED)
         self.anchored = {office: weight / excess for office, weight in self.anchored.items()}
-
-    def _lightness(self) -> float:
-        """Applies rule 4: the share of their weight that anchors have now."""
-        done = 1 - min(self._share_left, self._of_limit)
-        to_go = min(1, max(0, (HEAVY_FROM - done) / (HEAVY_FROM - LIGHT_UNTIL)))
-        return float(max(LIGHTEST, self._haste**-2) ** to_go)
 
     def _is_learnt(self, count: Count) -> bool:
         return count.right > count.wrong
