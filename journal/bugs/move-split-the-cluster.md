@@ -6,7 +6,7 @@
 
 **Fix.** The move first marks the old registry's owner as left. Servers refuse a registry with another owner, and so do commands from other copies of the folder. A `recover` into it takes it back, which also covers the same etcd by another way in.
 
-**An old etcd that is down** cannot be marked. The move then has the root key sign off every server's invite, and keeps each one's place in the roster under a serial that no invite has. To revoke them would have let the first new server save alone. It tells the servers that are up. A server that starts asks the others first, now on the path that is open to an ended invite: they had refused it without telling it. And offices carry the word too. Invites that only the new registry knows are spared, or a second folder that follows the move would shut the tier out.
+**An old etcd that is down** cannot be marked. The move then has the root key sign off every server's invite, and keeps each one's place in the roster under a serial that no invite has. To revoke them would have let the first new server save alone. It tells the servers that are up. A server that starts asks the others first, now on the path that is open to an ended invite: they had refused it without telling it. The new tier also calls each absent server on that path, every 5 s: in a run of real processes, one that had started first refused their new invites, and led on. And offices carry the word too. Invites that only the new registry knows are spared, or a second folder that follows the move would shut the tier out.
 
 **No cure:** old servers and offices that meet only each other, on the old etcd, have the same evidence as after a power cut.
 

@@ -4,7 +4,7 @@ import asyncio
 import shutil
 from contextlib import closing, suppress
 from pathlib import Path
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -20,7 +20,7 @@ from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.recovery import recover
 from splitlap.protocol.lifecycle.recovery import NoServerHas, plan_recovery
 from splitlap.protocol.lifecycle.state import Commit
-from splitlap.server import peers
+from splitlap.server import absentees, peers
 from splitlap.server.enrol import open_server, serve
 from splitlap.server.revocations import ask_peers
 from splitlap.server.watch import Watch
@@ -100,12 +100,13 @@ def while_serving(server, call):
     "told_by",
     [
         "a server that has moved",
+        "a server that has moved, and calls later",
         "an office",
         "the move",
         pytest.param("nobody", marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)),
     ],
 )
-def test_nor_one_that_was_down_during_the_move(cluster, told_by):  # noqa: F811
+def test_nor_one_that_was_down_during_the_move(cluster, monkeypatch, told_by):  # noqa: F811
     commit(cluster, write(S0, 1)), look(S0)
     left = open_server(Path("s1.invite"))
     if told_by == "the move":
@@ -117,6 +118,17 @@ def test_nor_one_that_was_down_during_the_move(cluster, told_by):  # noqa: F811
         assert new.roster.servers.keys() == {"s0", "s1"}
     if told_by == "a server that has moved":
         while_serving(new.server, lambda: asyncio.run(ask_peers(left, S1)))
+    if told_by == "a server that has moved, and calls later":
+        monkeypatch.setattr(absentees, "TELL_SECONDS", 0)
+        monkeypatch.setattr(Watch, "record", Mock(endpoints=("https://new",)))
+
+        async def tell_until_heard():
+            telling = asyncio.create_task(absentees.keep_telling(new))
+            while not left.roster.heard:
+                await asyncio.sleep(0.05)
+            telling.cancel()
+
+        while_serving(left, lambda: asyncio.run(asyncio.wait_for(tell_until_heard(), 60)))
     if told_by == "an office":  # which keeps what any server tells it
         left.take_revocations(new.roster.revocations)
     with pytest.raises(UserError, match="new invite"):

@@ -41,19 +41,18 @@ from splitlap.wire.channel import OFFICE_HEARTBEAT_SECONDS, Channel, ChannelClos
 from splitlap.wire.connect import dial
 from splitlap.wire.credentials import Credentials
 from splitlap.wire.revocation import (
-    SERVERS_BYTES,
     SERVERS_PATH,
     VOUCHER_PATH,
     Challenge,
     Servers,
     ask_voucher,
+    trade_revocations,
 )
 
 if TYPE_CHECKING:
     from splitlap.client.parts import LaterParts
 
 FROM_SERVER: msgspec.msgpack.Decoder[m.Message] = msgspec.msgpack.Decoder(m.FromServer)
-_SERVERS = msgspec.msgpack.Decoder(Servers)
 SILENCE_SECONDS = 10.0
 DOUBT_SECONDS = 1.25 * OFFICE_HEARTBEAT_SECONDS  # of silence, and two round trips for a lost packet
 DOUBT_GAP_SECONDS = 10.0  # each handshake costs the server
@@ -231,8 +230,8 @@ class Dialler:
             with suppress(ChannelClosed, TimeoutError):
                 async with asyncio.timeout(seconds or self._patience):
                     with closing(channel := await self._dial(address, SERVERS_PATH)):
-                        channel.limit = SERVERS_BYTES
-                        answers[channel.peer.serial] = await self._trade_revocations(channel)
+                        answer = await trade_revocations(channel, self._revocations)
+                        answers[channel.peer.serial] = answer
                         reached.append(address)
             return len(answers) > 1
 
@@ -278,15 +277,6 @@ class Dialler:
                 self._vouched_at[serial] = {signer: asked_at}
                 return True
         return False
-
-    async def _trade_revocations(self, channel: Channel) -> Servers:
-        """Hands back those that a restore has made the server forget."""
-        answer = await channel.receive(_SERVERS)
-        known = {each.serial for each in answer.revocations}
-        if forgotten := [each for each in self._revocations if each.serial not in known]:
-            channel.send(Servers([], forgotten))
-            await asyncio.wait([channel.ended])  # the server hangs up once it has them
-        return answer
 
     async def _keep_asking(self, channel: Channel) -> None:
         await asyncio.sleep(self._asked_at + ASK_SECONDS - time.monotonic())

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from splitlap.errors import RunError, UserError
 from splitlap.server import peers
 from splitlap.server.enrol import NO_REGISTRY, ServerIdentity
+from splitlap.server.revocations import trade_with
 from splitlap.server.watch import Watch
 from splitlap.server.witness import publish_report
 from splitlap.storage.commit import JOB_KEY, OWNER_KEY, has_cluster
@@ -42,7 +43,11 @@ async def keep_telling(watch: Watch) -> NoReturn:
             news = peers.TellKnown(
                 servers, watch.record.endpoints, job=commit.job, generation=commit.generation
             )
-            await peers.tell(absent, watch.server.credentials, replace(news, revocations=heard))
+            await asyncio.gather(
+                peers.tell(absent, watch.server.credentials, replace(news, revocations=heard)),
+                # One that follows another etcd may not know this server's invite.
+                trade_with(watch.server, absent, peers.CENSUS_SECONDS),
+            )
         if watch.server.roster.has_unstored:  # so no other server can read it in the registry
             others = {*watch.roster.servers.values()} - {watch.server.address}
             news = peers.TellKnown([], (), revocations=heard)

@@ -106,6 +106,9 @@ class ServerIdentity:
         spared = {each.certificate for each in self.roster.heard} - {"", *self.registry.barred()}
         return [each for each in self.roster.heard if each.certificate not in spared]
 
+    def all_revocations(self) -> list[Revocation]:
+        return sorted({*self.roster.last_read().revocations, *self.heard_revocations()})
+
     async def has_its_address(self) -> bool:
         return (await self.ask_peer(self.address)).process == self.sightings.process
 
@@ -188,8 +191,7 @@ async def serve(
             guests.add(channel)
         if channel.path == SERVERS_PATH:
             roster, release = server.roster.last_read(), server.waves.release_for(channel.peer.name)
-            known = sorted({*roster.revocations, *server.heard_revocations()})
-            channel.send(Servers(list(roster.servers.values()), known, release))
+            channel.send(Servers(list(roster.servers.values()), server.all_revocations(), release))
             await _take_forgotten(channel, server)
         elif channel.path == VOUCHER_PATH and channel.peer.role == "client":
             await fetch_voucher(channel, server.credentials, server.roster.last_read().servers)
@@ -218,7 +220,7 @@ async def serve(
 
 
 async def _take_forgotten(channel: Channel, server: ServerIdentity) -> None:
-    """Takes the revocations that the office has kept, and this server's roster lacks."""
+    """Takes the revocations that the caller has kept, and this server's roster lacks."""
     channel.limit = SERVERS_BYTES
     with contextlib.suppress(ChannelClosed, TimeoutError):
         async with asyncio.timeout(HANDSHAKE_SECONDS):

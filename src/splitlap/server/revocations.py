@@ -20,10 +20,9 @@ from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import read_copy
 from splitlap.storage.roster import RosterView
 from splitlap.wire.channel import ChannelClosed
-from splitlap.wire.revocation import SERVERS_BYTES, SERVERS_PATH, Revocation, Servers
+from splitlap.wire.revocation import SERVERS_PATH, Revocation, trade_revocations
 
 FILE = "revocations.json"
-_SERVERS = msgspec.msgpack.Decoder(Servers)
 
 
 class _Kept(msgspec.Struct):
@@ -57,18 +56,22 @@ def learn_certificates(server: ServerIdentity) -> None:
 
 async def ask_peers(server: ServerIdentity, folder: Path) -> None:
     """For a server that starts. Those that are down or silent tell it later."""
+    known = await asyncio.to_thread(_addresses, server, folder)
+    await trade_with(server, {*known} - {server.address}, peers.PROBE_SECONDS)
 
-    async def ask(address: str) -> None:
+
+async def trade_with(server: ServerIdentity, addresses: Iterable[str], seconds: float) -> None:
+    """On the one path that is open to any invite: each side's roster may lack the other's."""
+
+    async def trade(address: str) -> None:
         with suppress(ChannelClosed, TimeoutError):
-            async with asyncio.timeout(peers.PROBE_SECONDS):
-                # On the one path that is open to an invite which has ended, as its own may have.
+            async with asyncio.timeout(seconds):
                 link = await peers.reach(address, "", server.credentials, SERVERS_PATH)
                 with closing(link):
-                    link.limit = SERVERS_BYTES
-                    server.take_revocations((await link.receive(_SERVERS)).revocations)
+                    answer = await trade_revocations(link, server.all_revocations())
+                server.take_revocations(answer.revocations)
 
-    known = await asyncio.to_thread(_addresses, server, folder)
-    await asyncio.gather(*map(ask, {*known} - {server.address}))
+    await asyncio.gather(*map(trade, addresses))
 
 
 def _addresses(server: ServerIdentity, folder: Path) -> Iterable[str]:

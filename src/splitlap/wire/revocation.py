@@ -4,6 +4,8 @@ The root key says that one has ended, or a certificate for etcd.
 A server says that another's invite has not.
 """
 
+import asyncio
+from collections.abc import Iterable
 from contextlib import suppress
 from typing import Self, cast
 
@@ -81,6 +83,17 @@ class Voucher(msgspec.Struct, frozen=True):
 async def ask_voucher(channel: Channel, challenge: Challenge) -> Voucher:
     channel.send(challenge)
     return await channel.receive(msgspec.msgpack.Decoder(Voucher))
+
+
+async def trade_revocations(channel: Channel, own: Iterable[Revocation]) -> Servers:
+    """Takes a server's answer on `SERVERS_PATH`, and hands back those that it lacks."""
+    channel.limit = SERVERS_BYTES
+    answer = await channel.receive(msgspec.msgpack.Decoder(Servers))
+    known = {each.serial for each in answer.revocations}
+    if lacking := [each for each in own if each.serial not in known]:
+        channel.send(Servers([], lacking))
+        await asyncio.wait([channel.ended])  # the server hangs up once it has them
+    return answer
 
 
 def _has_signed(certificate: x509.Certificate, signature: bytes, statement: bytes) -> bool:
