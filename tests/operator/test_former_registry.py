@@ -132,7 +132,7 @@ def test_nor_one_that_was_down_during_the_move(cluster, monkeypatch, told_by):  
     if told_by == "an office":  # which keeps what any server tells it
         left.take_revocations(new.roster.revocations)
     with pytest.raises(UserError, match="new invite"):
-        Watch(left, S1)
+        Watch(left, S1.resolve())  # whose disk thread may outlive the test's folder
 
 
 def test_a_second_folder_that_follows_such_a_move_ends_no_new_invite(cluster):  # noqa: F811
