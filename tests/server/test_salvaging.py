@@ -11,7 +11,7 @@ from splitlap.learning.rare_steps import SUM
 from splitlap.protocol.failover_messages import Offer, Salvage
 from splitlap.protocol.ledger import Account, Record
 from splitlap.server.collective import Collective
-from splitlap.server.peers import Begin
+from splitlap.server.peers import Begin, Sealed
 from splitlap.server.replica import WAITING, Replica
 from splitlap.server.salvaging import (
     AtMerge,
@@ -20,8 +20,9 @@ from splitlap.server.salvaging import (
     last_origin,
     origin_of,
     shared_out,
+    superseded_by,
 )
-from splitlap.storage.checkpoints import TENSORS
+from splitlap.storage.checkpoints import RECORD_FILE, TENSORS, Reference
 from splitlap.storage.commit import Commit
 from splitlap.storage.contents import Contents
 from splitlap.storage.events import LOG_NAME, keep_stranded, read_together
@@ -132,3 +133,20 @@ def test_a_salvages_lines_end_a_log_only_if_they_leave_no_gap(tmp_path, on_disk,
     own.mkdir()
     (own / LOG_NAME).write_bytes(lines(events[:on_disk]))
     assert list(read_together({"own": own, "other": other})["own"]) == events[:read]
+
+
+@pytest.mark.parametrize(
+    ("version", "next_checkpoint", "mark", "is_superseded"),
+    [(8, 3, 5, True), (9, 3, 5, True), (7, 3, 5, False), (9, 4, 5, False), (9, 3, 6, False)],
+    ids=["the same merge", "a later one", "an earlier one", "it was committed", "another history"],
+)
+def test_a_salvage_supersedes_only_an_open_checkpoint_whose_work_it_has(
+    version, next_checkpoint, mark, is_superseded
+):
+    commit = Commit(generation=2, marks=(mark,), next_checkpoint=next_checkpoint)
+    record = msgspec.json.encode(Record(number=3, version=8))
+    sealed = Sealed(Reference(3, 2, "a" * 64), {RECORD_FILE: record})
+    salvage = Salvage(Offer(version, "", None, 4), ("a",), False)
+    found = superseded_by(salvage, ((2, 5, 0), sealed), commit)
+    assert found == ((sealed.reference,) if is_superseded else ())
+    assert not superseded_by(None, ((2, 5, 0), sealed), commit)

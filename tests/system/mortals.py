@@ -6,6 +6,7 @@ import signal
 import threading
 import time
 from contextlib import suppress
+from functools import partial
 
 import lenders
 from altered_nodes import FOR_EVER, folder_of, with_known_gradients
@@ -26,6 +27,7 @@ from splitlap.server.watch import Watch
 DEATHS = "deaths"  # beside the run's folder: a line for each, in their order
 IN_EXCHANGE, IN_MERGE = "a follower in an exchange", "the leader in a merge"
 STORING, COMMITTING = "a survivor that is to store", "the survivors' leader before its commit"
+HOLDING = "the leader before a commit, with its own copy on its disk"
 RETURN = "no death, but a server that returns and gets the work from memory"
 MISSED = "missed"  # the others have begun without the dead, which stay down till then
 HELD = "held"  # while it is there, the offices keep their last work for the one that returns
@@ -100,6 +102,14 @@ def start(words, then=main):
         die(getattr(state, "death", False), to_one)
         real(self, *tensors)
 
+    def share(self, reference, files, real=Copies.share):
+        now["own copy"] = partial(self.store.write, reference, files)
+        return real(self, reference, files)
+
+    def store_own_copy():
+        now["own copy"]()
+        (run / HOLDING).write_text(folder.name)
+
     async def keep(self, *given, real=Copies.keep):
         if now["is_salvage"]:
             die(STORING)
@@ -108,6 +118,8 @@ def start(words, then=main):
     async def apply(self, step, real=Watch.apply):
         if isinstance(step, Save) and step.is_salvage:
             die(COMMITTING)
+        elif isinstance(step, Save):
+            die(HOLDING, store_own_copy)
         await real(self, step)
 
     def forward(self, seq, real=Learner._forward):
@@ -117,6 +129,8 @@ def start(words, then=main):
             time.sleep(0.05)
         return real(self, seq)
 
+    if HOLDING in deaths:
+        Copies.share = share
     if RETURN in deaths:
         generation.QUICK_SAVE_SECONDS, Leader.poll = 0, poll
         session.Session.short_patience = lambda *_: FOR_EVER  # or a held office would be expelled

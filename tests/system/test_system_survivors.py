@@ -13,6 +13,7 @@ from splitlap.operator.monitoring.metrics import prometheus_text
 from splitlap.operator.status import read_status
 from splitlap.server.shared_block import holds_sum
 from splitlap.storage.events import OTHERS_NAME
+from splitlap.storage.registry_copy import read_copy
 
 NO_CUTS = "checkpoint.every_seconds=3600"
 
@@ -92,3 +93,14 @@ def test_a_long_job_keeps_its_work_through_two_deaths_with_older_moments(lab):
     for commit in lab.salvages():
         saved = load_checkpoint(lab.out, commit["checkpoint"])
         assert saved.optimizer.get("steps", 0) < commit["version"]
+
+
+def test_a_dead_leaders_copy_is_no_stray_once_the_survivors_have_saved_its_work(lab):
+    lab.write_notes(offices=3, notes=10)
+    job = lab.job(*COUNTABLE, "checkpoint.every_versions=8", "local.servers=4", "train.batch=4")
+    complete_through(lab, job, [mortals.HOLDING], "mortals:start_with_known_gradients")
+    assert len(lab.salvages()) == 1
+    assert_each_counts_once(lab, job)
+    dead = lab.out / "nodes" / (lab.out / mortals.HOLDING).read_text()
+    noted = read_copy(dead)
+    assert noted.commit.salvages == 1 and not noted.strays

@@ -166,13 +166,16 @@ class Committer:
         copies: Copies,
         send: Callable[[str, Message], None],
         replicate: Callable[[int], None],
+        supersedes: tuple[Reference, ...] = (),
     ) -> None:
         """Starts the leader's rules for one generation.
 
         `replicate` asks for a checkpoint's copies, and is answered with `replicated`.
+        `supersedes` is as in `Save`, for its first commit.
         """
         self.job, self.member, self.watch, self.copies = begin.job, member, watch, copies
         self._engine, self._send, self._replicate = engine, send, replicate
+        self._supersedes = supersedes
         record = watch.own_commit.updated(start.record)
         kept = (each.reference.number for each in watch.own_commit.checkpoints)
         self.leader = Leader(
@@ -310,7 +313,9 @@ class Committer:
         kept, history = Kept(reference, holders), self.leader.history
         judged = pinned_by_salvage(self.watch.own_commit) if effect.is_salvage else set()
         save = _save(kept, self.job, effect.record, history, effect.keep | judged)
-        await self.watch.apply(replace(save, is_salvage=effect.is_salvage))
+        if effect.is_salvage:
+            save = replace(save, is_salvage=True, supersedes=self._supersedes)
+        await self.watch.apply(save)
 
     async def _keep_scores(self) -> None:
         async with self._swapping:

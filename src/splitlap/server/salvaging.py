@@ -24,12 +24,14 @@ from splitlap.protocol.ledger import BlockId, Record
 from splitlap.protocol.messages import Block
 from splitlap.protocol.salvage import Origin, Unsaved
 from splitlap.server.collective import Collective
-from splitlap.server.peers import Begin
+from splitlap.server.peers import Begin, Sealed
 from splitlap.server.replica import WAITING
 from splitlap.server.shared_block import SharedBlock, holds_sum
+from splitlap.storage.checkpoints import RECORD_FILE, Reference
 from splitlap.storage.commit import Commit, restore_mark
 from splitlap.storage.contents import Contents
 from splitlap.storage.events import event_line
+from splitlap.storage.migration import read_record
 from splitlap.storage.room import Room
 from splitlap.storage.tensor_files import read_sealed, to_file
 
@@ -131,6 +133,21 @@ def make_offer(
     ledger = hashlib.sha256(msgspec.json.encode(record.accounts, order="sorted")).hexdigest()
     weights, rounding = at.digests
     return unsaved.offer(record, base, ledger + weights, rounding), Salvaged(record, at)
+
+
+def superseded_by(
+    salvage: f.Salvage | None, last: tuple[Origin, Sealed] | None, commit: Commit
+) -> tuple[Reference, ...]:
+    """Returns the checkpoint that the record's generation left open, if the salvage has its work.
+
+    Its copies then hold nothing more, even if it was committed and the registry has lost that.
+    """
+    if not (salvage and last):
+        return ()
+    origin, sealed = last
+    was_open = origin == last_origin(commit) and sealed.reference.number >= commit.next_checkpoint
+    is_within = read_record(sealed.files[RECORD_FILE]).version <= salvage.offer.version
+    return (sealed.reference,) if was_open and is_within else ()
 
 
 def shared_out(

@@ -44,6 +44,7 @@ from splitlap.server.salvaging import (
     make_offer,
     origin_of,
     shared_out,
+    superseded_by,
 )
 from splitlap.server.scored_weights import Unfinished
 from splitlap.server.supplies import NotSupplied
@@ -96,6 +97,7 @@ class Tier:
         self._unfinished: Unfinished | None = None  # likewise
         self._defect: tuple[Origin, str] = (), ""  # the last, with the generation that it ended
         self._untrained: Contents | None = None  # until the first checkpoint: drawing it is slow
+        self._sealed: tuple[Origin, peers.Sealed] | None = None  # the last that it has heard of
         # What lasts until the next `End`.
         self._origin: Origin | None = None  # of the generation that it takes part in
         self._offered: Salvaged | None = None
@@ -405,7 +407,7 @@ class Tier:
                 saved = self._engine.at_barrier(self.member, Record())
                 is_exact = rounding == self.member.rounding_at_barrier
                 self.copies.remember(reference, saved, files, is_exact)
-                self._untrained = None
+                self._untrained, self._sealed = None, (self.member.unsaved.origin, message)
                 self.member.log_heads.sealed(files)
             case _ if self.member:
                 self.member.from_leader(message)
@@ -554,6 +556,7 @@ class Tier:
             {} if start.record.number else await asyncio.to_thread(read_offices, watch.registry)
         )
         self._spawn(self._report_unwritten(job, start.record))
+        superseded = superseded_by(order.salvage, self._sealed, watch.own_commit)
         begin = await open_generation(
             job, start, members, watch, engine, order.salvage, order.defect
         )
@@ -561,9 +564,8 @@ class Tier:
         for server in members[1:]:
             self._send(server, begin)
         member = await self._take_part(self.name, begin, start, own)
-        committer = self._committer = Committer(
-            begin, start, member, watch, engine, self.copies, self._send, self._replicate
-        )
+        given = begin, start, member, watch, engine, self.copies, self._send, self._replicate
+        committer = self._committer = Committer(*given, superseded if begin.current else ())
         committer.leader.note_gathered(gathered)
         self._spawn(self._see_through(committer))
         self._cleanup.callback(committer.poller.stop)

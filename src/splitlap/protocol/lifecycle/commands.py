@@ -31,7 +31,7 @@ from splitlap.protocol.lifecycle.state import (
 from splitlap.protocol.recital import Findings
 from splitlap.protocol.status import Status
 
-MARKS_KEPT = 16
+MARKS_KEPT = SUPERSEDED_KEPT = 16
 JOB_CHANGED = "another command has just changed the job. See `splitlap status`."
 
 
@@ -118,6 +118,7 @@ class Save(Struct, frozen=True):
     teachers: frozenset[str] = frozenset()  # by its ledger
     recitals: Findings = {}
     size: tuple[int, int] = (0, 0)  # its saved steps and tokens
+    supersedes: tuple[Reference, ...] = ()  # an open checkpoint, whose work this salvage has
 
 
 class Score(Struct, frozen=True):
@@ -332,6 +333,7 @@ def _saved(commit: Commit, save: Save) -> Commit:
         verdict=_with_doubt(verdict, model, commit.verdict),
         next_checkpoint=number + 1,
         salvages=commit.salvages + save.is_salvage,
+        superseded=(*commit.superseded, *save.supersedes)[-SUPERSEDED_KEPT:],
         defects=0 if save.has_work else commit.defects,
         gathers=commit.gathers and not save.has_work,
         renews_grace=False,

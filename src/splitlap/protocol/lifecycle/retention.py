@@ -129,11 +129,12 @@ def left_in_backup(found: Found, old: Sequence[KeptJob], new: Sequence[KeptJob])
 def strays_after(
     before: Collection[Reference], left: Collection[Reference], new: Sequence[KeptJob]
 ) -> tuple[Reference, ...]:
-    """Adds what was left behind to a folder's strays, and takes out what is listed again.
+    """Adds what was left behind to a folder's strays, and takes out what is accounted for.
 
     One that is not in the folder counts too, since its disk may only be unmounted.
     """
     listed = [kept.reference for job in new for kept in job.commit.checkpoints]
+    listed += [each for job in new for each in job.commit.superseded]
     return *without(before, listed), *sorted(without(left, [*listed, *before]), key=copy_name)
 
 

@@ -146,6 +146,8 @@ class Commit(Struct, frozen=True, kw_only=True):
     teachers: tuple[str, ...] | None = None  # None until a release that keeps them has saved
     recitals: recital.Findings = {}
     sizes: dict[str, tuple[int, int]] = {}  # the steps and tokens of kept ones, by `copy_name`
+    # The last few that were written but not committed, and all of whose work a salvage has saved.
+    superseded: tuple[Reference, ...] = ()
 
     @property
     def newest(self) -> Reference | None:
