@@ -92,7 +92,7 @@ class _Gathering(Bench):
         return msgspec.json.decode((folder / FIGURES_FILE).read_bytes())
 
 
-def _verified_record(run: Path, reference: Reference) -> dict[str, bytes] | None:
+def _verified_record(run: Path, reference: Reference, _but: object) -> dict[str, bytes] | None:
     """Stands in for a whole checkpoint, which a machine that held it has verified."""
     record = run / RECORDS / reference.digest
     return {RECORD_FILE: record.read_bytes()} if record.exists() else None

@@ -25,7 +25,16 @@ from splitlap.protocol.lifecycle.state import listed
 from splitlap.protocol.removal import inherited, teachers
 from splitlap.server import peers
 from splitlap.storage import commit as keys
-from splitlap.storage.checkpoints import RECORD_FILE, BadCopy, CheckpointStore, Reference, verify
+from splitlap.storage.checkpoints import (
+    CLIENT_OPTIMIZER_FILE,
+    OPTIMIZER_FILE,
+    RECORD_FILE,
+    WEIGHTS_FILE,
+    BadCopy,
+    CheckpointStore,
+    Reference,
+    verify,
+)
 from splitlap.storage.commit import Commit
 from splitlap.storage.jobs import (
     job_folders,
@@ -40,6 +49,7 @@ if TYPE_CHECKING:
     from splitlap.storage.contents import Contents
 
 SCORES_POLL_SECONDS = 1
+MOMENTS = OPTIMIZER_FILE, CLIENT_OPTIMIZER_FILE  # over half of a checkpoint's bytes
 RECITES = "This checkpoint, or its ancestor, recites the text of %s, which anyone can draw out."
 
 _log = logging.getLogger(__name__)
@@ -88,20 +98,25 @@ def kept_checkpoints(folder: Path, job: int | None = None) -> list[int]:
     return [each.reference.number for each in last_commit(folder, job).checkpoints]
 
 
-def load_checkpoint(folder: Path, number: Choice = "last", job: int | None = None) -> "Contents":
+def load_checkpoint(
+    folder: Path, number: Choice = "last", job: int | None = None, but: tuple[str, ...] = ()
+) -> "Contents":
+    """It need not download the files that are named in `but`."""
     from splitlap.storage.contents import Contents  # torch, which `status` does not need
 
-    return Contents.from_files(_good_copy(folder, number, job))
+    return Contents.from_files(_good_copy(folder, number, job, but))
 
 
 def load_record(folder: Path, number: int, job: int | None = None) -> Record:
-    return read_record(_good_copy(folder, number, job)[RECORD_FILE])
+    return read_record(_good_copy(folder, number, job, (WEIGHTS_FILE, *MOMENTS))[RECORD_FILE])
 
 
-def _good_copy(folder: Path, number: Choice, job: int | None) -> dict[str, bytes]:
+def _good_copy(
+    folder: Path, number: Choice, job: int | None, but: tuple[str, ...]
+) -> dict[str, bytes]:
     commit = last_commit(folder, job)
     kept, wanted = commit.checkpoints, pick(commit, number, str(folder))
-    if files := fetch_copy(folder, wanted):
+    if files := fetch_copy(folder, wanted, but):
         return files
     others = listed(each.reference.number for each in kept if each.reference != wanted)
     raise UserError(
@@ -110,15 +125,17 @@ def _good_copy(folder: Path, number: Choice, job: int | None) -> dict[str, bytes
     )
 
 
-def fetch_copy(folder: Path, reference: Reference) -> dict[str, bytes] | None:
-    for files in _copies(folder, reference):
+def fetch_copy(
+    folder: Path, reference: Reference, but: tuple[str, ...] = ()
+) -> dict[str, bytes] | None:
+    for files in _copies(folder, reference, but):
         with suppress(BadCopy):
-            verify(reference, files)
+            verify(reference, files, but)
             return files
     return None
 
 
-def _copies(folder: Path, reference: Reference) -> Iterable[dict[str, bytes]]:
+def _copies(folder: Path, reference: Reference, but: tuple[str, ...]) -> Iterable[dict[str, bytes]]:
     if is_run(folder) or is_server_folder(folder):
         servers = folder.glob("nodes/*") if is_run(folder) else [folder]
         for own in sorted(own for server in servers for own in job_folders(server).values()):
@@ -132,7 +149,9 @@ def _copies(folder: Path, reference: Reference) -> Iterable[dict[str, bytes]]:
         holder = asyncio.run(peers.first_holder(untried, cluster.credentials, reference))
         for address in [untried.pop(name) for name in ([holder] if holder else [*untried])]:
             with suppress(ChannelClosed):
-                yield asyncio.run(peers.download(address, cluster.credentials, reference)).files
+                yield asyncio.run(
+                    peers.download(address, cluster.credentials, reference, but)
+                ).files
 
 
 def export_checkpoint(
@@ -151,7 +170,7 @@ def export_checkpoint(
     if number in (None, "best"):
         await_scores(folder, job)
     commit = last_commit(folder, job)
-    saved = load_checkpoint(folder, number, job_number(commit.job))
+    saved = load_checkpoint(folder, number, job_number(commit.job), but=MOMENTS)
     if not despite_removal:
         cure = "Export a model that was trained without it, or add --despite-removal."
         require_none_removed(

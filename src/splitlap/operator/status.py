@@ -92,7 +92,7 @@ def _with_figures(
 
 @lru_cache(maxsize=1)
 def _record_once(folder: Path, number: int, job: int | None, _: Reference | None) -> Record:
-    """A page asks every few seconds, and each fetch is of the whole checkpoint."""
+    """A page asks every few seconds, and for each fetch a server checks the whole checkpoint."""
     return load_record(folder, number, job)
 
 

@@ -59,7 +59,7 @@ from splitlap.server.tier import Tier
 from splitlap.server.upkeep import Upkeep
 from splitlap.server.watch import ALIVE_SECONDS, NameTaken, Watch
 from splitlap.server.witness import JobChanged
-from splitlap.storage.checkpoints import RECORD_FILE, CheckpointStore
+from splitlap.storage.checkpoints import RECORD_FILE, WEIGHTS_FILE, CheckpointStore
 from splitlap.storage.commit import (
     ALIVE_LEASES,
     CHECKPOINTS_FOLDER,
@@ -67,7 +67,6 @@ from splitlap.storage.commit import (
     Commit,
     is_approved,
 )
-from splitlap.storage.contents import WEIGHTS_FILE
 from splitlap.storage.declines import add_decline, remove_decline
 from splitlap.storage.events import LOG_NAME, BackgroundLog
 from splitlap.storage.folder import occupy

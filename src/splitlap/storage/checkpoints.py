@@ -10,7 +10,7 @@ import re
 import shutil
 import tempfile
 import threading
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -35,6 +35,9 @@ MANIFEST = "manifest.json"
 MANIFEST_LIMIT = 1 << 20
 PIECE_BYTES = 1 << 20
 TENSORS = ".safetensors"
+WEIGHTS_FILE = "weights.safetensors"
+OPTIMIZER_FILE = "optimizer.safetensors"
+CLIENT_OPTIMIZER_FILE = "client-optimizer.safetensors"  # from format 2
 COPY_NAME = re.compile(r"(\d+)-(\d+)-([0-9a-f]{16})")
 PARTIAL = ".draft-"
 
@@ -73,10 +76,10 @@ def seal(
     return reference, {**files, MANIFEST: manifest}
 
 
-def verify(reference: Reference, files: Mapping[str, bytes]) -> None:
-    """Raises `BadCopy` unless `files` are exactly those that `reference` was sealed over."""
+def verify(reference: Reference, files: Mapping[str, bytes], but: Collection[str] = ()) -> None:
+    """Raises `BadCopy` unless `files` are those that `reference` was sealed over, `but` some."""
     listings = _read_manifest(reference, files.get(MANIFEST, b"")).files
-    if files.keys() != {MANIFEST, *listings}:
+    if not {MANIFEST, *listings}.difference(but) <= files.keys() <= {MANIFEST, *listings}:
         raise BadCopy(f"checkpoint {reference.number} has other files than its manifest lists")
     for name, listing in listings_of(files).items():
         if listing != listings[name]:

@@ -12,14 +12,19 @@ from splitlap.job import Job
 from splitlap.learning.layout import Layout
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.state import TIMELINE_FILE, Timeline
-from splitlap.storage.checkpoints import JOB_FILE, RECORD_FILE, Reference, seal
+from splitlap.storage.checkpoints import (
+    CLIENT_OPTIMIZER_FILE,
+    JOB_FILE,
+    OPTIMIZER_FILE,
+    RECORD_FILE,
+    WEIGHTS_FILE,
+    Reference,
+    seal,
+)
 from splitlap.storage.migration import from_moments, read_record
 from splitlap.storage.room import Allocate, Room, on_heap
 from splitlap.storage.tensor_files import read_sealed, to_file
 
-WEIGHTS_FILE = "weights.safetensors"
-OPTIMIZER_FILE = "optimizer.safetensors"
-CLIENT_OPTIMIZER_FILE = "client-optimizer.safetensors"  # from format 2
 LAYOUTS_FILE = "layouts.json"
 
 
@@ -59,7 +64,7 @@ class Contents:
 
     @classmethod
     def from_files(cls, files: Mapping[str, bytes]) -> "Contents":
-        """Decodes files that have passed their checksums."""
+        """Decodes files that have passed their checksums. It can do without the optimizers'."""
         weights = read_sealed(files[WEIGHTS_FILE])
         layouts = msgspec.json.decode(files[LAYOUTS_FILE], type=tuple[Layout, Layout])
         return cls(
@@ -67,7 +72,7 @@ class Contents:
             msgspec.json.decode(files[JOB_FILE], type=Job),
             weights["client"],
             weights["server"],
-            from_moments(read_sealed(files[OPTIMIZER_FILE]), layouts[1].views),
+            from_moments(read_sealed(files.get(OPTIMIZER_FILE) or to_file({})), layouts[1].views),
             layouts,
             read_sealed(files.get(CLIENT_OPTIMIZER_FILE) or to_file({})),
             weights,
