@@ -198,6 +198,20 @@ def test_of_two_machines_with_one_invite_only_one_serves(story):
         await spare.look()
 
 
+@pytest.mark.parametrize(("size", "holders"), [(10**6, {*OLD}), (10**9, {*OLD, "x"})])
+def test_every_member_of_a_large_job_can_restart_from_its_own_disk(story, size, holders):
+    @story
+    async def _(tier):
+        await tier.start(*OLD, "x", "y")
+        tier.save(1, OLD)
+        files = store_of(Path("a"), "1").read(reference := tier.kept[0].reference)
+        tier.nodes["x"].copies._remember(reference, lambda: files)  # and y was no member
+        for node in tier.nodes.values():
+            node.copies.room.checkpoint_bytes = size
+        await tier.round()
+        assert tier.copies() == [holders]
+
+
 @pytest.mark.parametrize("final", [None, ENDED])
 def test_disks_may_be_replaced_in_turn(story, final):
     @story

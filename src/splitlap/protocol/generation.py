@@ -712,7 +712,7 @@ class Failover(Core):
 
     @property
     def _is_large(self) -> bool:
-        return self._save_seconds > QUICK_SAVE_SECONDS
+        return is_large(self.checkpoint_bytes)
 
     def _note_save(self) -> None:
         """Until this server has led one, a save is taken to last as long as its size demands."""
@@ -743,6 +743,10 @@ class Failover(Core):
         self.emit(f.Release(self.name))
         self.end(reason, self.now)
         self._stands_from = self.now + ABSTAIN_SECONDS
+
+
+def is_large(checkpoint_bytes: int) -> bool:
+    return checkpoint_bytes / SAVED_BYTES_A_SECOND > QUICK_SAVE_SECONDS
 
 
 def _mark(servers: set[str], server: str, is_among: bool) -> None:

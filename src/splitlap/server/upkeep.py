@@ -4,6 +4,8 @@ It goes by what the roster's servers have now, and not by who stored a checkpoin
 
 - While a job runs, a checkpoint is on three servers that answer, at two sites if two do. Those
   that lack a short one take turns, so that one with a full disk holds nobody up.
+- Every member of a large job writes the newest out from its memory, once that is committed. Or
+  after a power cut they would all fetch it through the links of three.
 - Once it has ended or is stopped, every server has them all, so any one may be the last left up.
   Nothing is pruned then, so a folder can be copied, unless a kept checkpoint finds no room.
 """
@@ -19,6 +21,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from splitlap.errors import UserError
+from splitlap.protocol.generation import is_large
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle import state
 from splitlap.protocol.lifecycle.retention import must_hold
@@ -97,6 +100,7 @@ class Upkeep:
                 must_hold(commit, kept, copies.name)
                 or copies.is_damaged(reference)
                 or copies.name in takers
+                or reference == self._own_newest()
             ) and not await self._secure(reference, {name: others[name] for name in having}):
                 await self._make_room(census)
                 # A full disk would download it again and again.
@@ -111,6 +115,12 @@ class Upkeep:
         for job, reference in kept + lost:
             size = await self._copies[job].check(reference)
             await asyncio.sleep(size / SCRUB_BYTES_A_SECOND)
+
+    def _own_newest(self) -> Reference | None:
+        """Returns a large job's newest checkpoint, if this server has it in memory."""
+        copies, newest = self._current, self._watch.commit.newest
+        is_in_memory = newest is not None and copies.remembers(newest)
+        return newest if is_in_memory and is_large(copies.room.checkpoint_bytes) else None
 
     async def _keep_pruning(self) -> NoReturn:
         while True:
@@ -130,7 +140,12 @@ class Upkeep:
         watch, seen, due_at = self._watch, None, 0.0
         while True:
             await asyncio.sleep(TICK_SECONDS)
-            state = watch.commit.final is None, watch.roster.servers, watch.alive
+            state = (
+                watch.commit.final is None,
+                watch.roster.servers,
+                watch.alive,
+                self._own_newest(),
+            )
             if state != seen or time.monotonic() > due_at:
                 seen = state
                 await self.repair()
