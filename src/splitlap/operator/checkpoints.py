@@ -135,7 +135,9 @@ def fetch_copy(
     return None
 
 
-def _copies(folder: Path, reference: Reference, but: tuple[str, ...]) -> Iterable[dict[str, bytes]]:
+def _copies(
+    folder: Path, reference: Reference, but: tuple[str, ...] = ()
+) -> Iterable[dict[str, bytes]]:
     if is_run(folder) or is_server_folder(folder):
         servers = folder.glob("nodes/*") if is_run(folder) else [folder]
         for own in sorted(own for server in servers for own in job_folders(server).values()):
