@@ -1124,7 +1124,9 @@ def test_an_office_starts_afresh_if_a_generations_number_is_used_again(story, ou
             leader, engine = tier.nodes[name].watch, Mock(fingerprint="m")
             engine.shape.width = engine.shape.client.size = 1
             await leader.take_commit()
-            begin = await open_generation(JOB, Mock(job=JOB), [name], leader, engine)
+            begin = await open_generation(
+                JOB, Mock(job=JOB, record=Record()), [name], leader, engine
+            )
             member = Mock(_channels={0: Mock()}, _marks=begin.marks, _lacking_start=())
             given = m.Welcome(begin.generation, 1, 0, None, Account("", 1))
             Member._to_office(member, ToClient(0, given))
