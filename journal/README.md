@@ -150,7 +150,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [Failover in the pure core, and the stalls that it removed](failover.md)
 - [A server's loss: roll everyone back, or carry on](server-loss.md)
 - [A planned stop undid the whole tier's work](planned-stops.md)
-- [What a scoring may hold up](joins-and-scoring.md)
+- [What a scoring may hold up](joins-and-scoring.md), and then [phases that end](phases.md)
 - [Each regrouping cost a job some of its learning](resuming.md)
 - [One sick server held up the tier](sick-servers.md)
 - [Every copy was in one place](sites.md)

@@ -503,6 +503,10 @@ Each awaits its independent check. A death no longer begins a scoring, so the te
 | test_protocol_scenarios: `..._follows_a_loss_scores_its_start` | The rule is turned round: either fault, with a scoring due and with none |
 | test_protocol_scenarios: `..._an_older_one_is_scored`, `..._resumes_from_is_scored`; test_salvage: `..._awaits_its_offices`, `..._the_block_that_they_have` | A scoring is due in each generation |
 | test_scoring_waits: `..._restarted_server...`, `..._keep_joining...` | The deaths come during a scoring, and not before one |
+| test_protocol_scenarios: the first and the last of those three | They look at a later generation's start too, since one that only drains for a join begins no scoring |
+| test_handover: `..._all_offices_away` | It asked for an unscored model to be handed over. It now wants it withheld, and handed over once the offices have scored the stopped job. `test_offices_score_a_job_that_stopped_while_all_were_away` shows that on real nodes |
+| test_poor_links: `..._a_stop_ends_soon...` | It passes: the job stops, and the poor office scores afterwards |
+| `simulator/tier`: a drain's limit | Stricter: arriving offices no longer excuse it |
 | test_ruin_in_turns | It reads the time of the next scoring under its new name |
 | test_open_limits: `..._outlives...`, `..._keep_returning`; test_spreading: `..._meets_a_scoring`; test_salvage: `..._within_a_minute` | They pass. The first two moved to test_phases, and the first now asks for the ending "complete" |
 
