@@ -8,6 +8,6 @@
 
 **Tried.** Scoring once at the start cured the new offices, but not the reread: each office's reread cuts a checkpoint at once, which overtook the scoring.
 
-**Test.** `test_new_offices_do_not_hide_the_ruin_of_a_finished_model`. The first case gave `diverged`, at the finished model's weights, in 3 runs of 3 with rereads and 1 of 1 with new offices. The reread's test is `test_a_finished_model_is_scored_again_before_a_reread_is_saved`.
+**Test.** `test_new_offices_do_not_hide_the_ruin_of_a_finished_model`. The first case gave `diverged`, at the finished model's weights, in 3 runs of 3 with rereads and 1 of 1 with new offices. The reread's test is `test_a_finished_model_is_scored_again_as_a_reread_is_saved`.
 
 **Cost.** One evaluation after such a resume, for which its first checkpoint waits.

@@ -13,7 +13,8 @@ from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from simulator.world import World
 from splitlap.job import Train
 from splitlap.protocol import messages as m
-from splitlap.protocol.leader.core import DRAIN_SECONDS
+from splitlap.protocol.evaluation import Candidate
+from splitlap.protocol.leader.core import DRAIN_SECONDS, STOP_SECONDS
 
 
 def test_a_job_ends_though_no_leader_outlives_one_offices_score():
@@ -104,3 +105,40 @@ def test_a_drain_ends_at_its_deadline_and_its_open_trips_are_sent_again(order):
     for server in world.tier.servers:
         world.tier.slow_down(server, 1)
     assert world.run().status.ending == "complete" and not world.tier.failures
+
+
+def test_an_office_whose_trips_a_stop_abandons_still_scores_the_model():
+    specs = tuple(OfficeSpec(f"client-{n}", 10**4, rtt=1 if n else 5) for n in range(24))
+    world = run(World(Scenario(make_job(Train(sequence_length=TOKENS, window=1)), specs, 1)), 60)
+    (office,) = world.processes["client-0"]
+    until(world, lambda: office.core.flights)
+    world.tier.stop_for_good()
+    until(world, lambda: world.tier.generation.leader.evaluator.is_stopping)
+    world.tier.generation.leader._asked_at -= DRAIN_SECONDS
+    until(world, lambda: world.tier.final)
+    assert times(world, "drop", client="client-0", reason="abandoned")
+    assert all(each.loss_after for each in world.tier.final.clients)
+
+
+def test_a_server_that_must_go_lets_a_stop_end_first_and_waits_for_no_more():
+    world = slow_to_score(rtt=6)
+    world.tier.stop_for_good()
+    world.tier.restart(leaver := members(world)[1], 1000)
+    assert until(world, lambda: not world.tier.machines[leaver].process.alive) < STOP_SECONDS + 10
+    assert times(world, "finish", ending="stopped") and not world.tier.failures
+
+
+def test_no_save_waits_for_the_scoring_of_a_resumed_jobs_start():
+    world = slow_to_score()
+    world.hit(Fault("stop", 0))
+    until(world, lambda: world.tier.generation.number == 2)
+    evaluator = run(world, world.clock.now + 1).tier.generation.leader.evaluator
+    evaluator.history, evaluator.is_owed = evaluator.history.with_row(Candidate(0)), True
+    for spec in world.scenario.offices:
+        evaluator.history = evaluator.history.without(spec.name)
+    until(world, lambda: evaluator.scoring)
+    assert evaluator.is_at_scored_start
+    start = evaluator.scoring.number
+    until(world, lambda: world.referee.newest.record.number > start)
+    assert evaluator.scoring.number == start
+    until(world, lambda: len(evaluator.history.row(start).scores) == 32)

@@ -17,14 +17,14 @@ from splitlap.protocol.shard.core import SLOWEST_LINK_BYTES_A_SECOND, Shard
 JOB = Job(Model("unused"), train=Train(sequence_length=8192, prose_length=512))
 
 
-def round_outlasts(seconds, rate=0, last=True, spares_saves=False, **hello):
+def round_outlasts(seconds, rate=0, last=True, **hello):
     """The office has made no trip. Tells whether a score that takes this long is still taken."""
     shard = Shard(JOB, Costs(*[10**5] * 4, pass_size=8), 1, Record(), b"", {"server": ""})
     shard.from_client(0, "office", m.Hello(0, None, (), "digest", 9, 1, "model", **hello), 0)
     shard.from_leader(t.Admit("office", 0, 1, Account("digest", 9)), 0)
     shard.from_client(0, "office", m.Want(9), 0)
     shard.scoring.feed.saved = copy(shard.scoring.feed.saved)  # as a commit with no new step does
-    shard.from_leader(t.StartEvaluation(last, spares_saves=spares_saves), 0)
+    shard.from_leader(t.StartEvaluation(last), 0)
     effects = []
     for now in range(seconds):
         shard.carried(0, rate, now)
@@ -56,9 +56,8 @@ def test_neither_idle_bytes_nor_a_claim_of_slowness_hold_up_the_ending_for_ever(
     assert not round_outlasts(35, compute_seconds=10**4)
 
 
-def test_no_save_waits_long_for_the_score_of_a_poor_link():
-    assert not round_outlasts(13, SLOWEST_LINK_BYTES_A_SECOND, last=False)
-    assert round_outlasts(60, SLOWEST_LINK_BYTES_A_SECOND, last=False, spares_saves=True)
+def test_a_poor_link_is_heard_on_the_way_too():
+    assert round_outlasts(60, SLOWEST_LINK_BYTES_A_SECOND, last=False)
 
 
 def test_a_pilot_that_is_asked_in_vain_leaves_the_model_in_doubt_and_the_job_ends():

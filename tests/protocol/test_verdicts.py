@@ -468,7 +468,7 @@ def test_a_leader_does_not_list_every_epoch_of_added_text_each_second(monkeypatc
     assert overview(leader, 0, 0).micro_batches == 11 * 100_000
 
 
-def test_a_finished_model_is_scored_again_before_a_reread_is_saved():
+def test_a_finished_model_is_scored_again_as_a_reread_is_saved():
     history = scored(scored(History(), 0, 1, a=3), 1, 1, a=2)
     leader = leader_with(history, 1, "a")
 
@@ -482,8 +482,8 @@ def test_a_finished_model_is_scored_again_before_a_reread_is_saved():
     assert orders_after(Claim("a", 0, same), Confirm("a", 1)) == []
     leaves = Release("a", leader.directory.accounts["a"])
     returns = Claim("a", 1, replace(same, rereads=Rereads(("more",))))
-    assert orders_after(leaves, returns, Tally(admitting=True)) == [StartEvaluation]
-    assert orders_after(Scored({"a": Sums(750, 300)}), Scored()) == [Close]
+    assert orders_after(leaves, returns, Tally(admitting=True)) == [StartEvaluation, Close]
+    assert orders_after(Scored({"a": Sums(750, 300)}), Scored()) == []
     assert scored(leader.history, 2, 1, a=3.2).diverged
 
 

@@ -285,6 +285,8 @@ class Leader(Core):
         self._merge_ledger.note(server, {client: release.account})
         waited = release.silent_seconds if self.evaluator.is_stopping else 0
         self.evaluator.note_release(client, self.now - waited)
+        if self.plan.is_overdue and self.evaluator.is_stopping:  # its server may have hung up
+            self.evaluator.note_moves([client])
         self.anchoring.note_release(client)
         self.directory.release(release, self.now)
 
@@ -586,8 +588,7 @@ class Leader(Core):
             return self.open is None and not self.evaluator.scoring
         if self._has_salvage and not ending and self._awaits_offices():  # they may owe scores
             return False
-        is_held = self.evaluator.holds_up_barrier(self.now) and not self._request
-        return self.open is None and not is_held
+        return self.open is None
 
     def _situation(self, ending: Exit | None, admitting: bool, is_asked: bool) -> Situation:
         batching, train, now = self.batching, self.job.train, self.now
@@ -623,12 +624,13 @@ class Leader(Core):
     def _leaves_scoring(self, ending: Exit | None) -> bool:
         """Tells whether a scoring under way is left to the next generation.
 
-        A job that is about to end has no use for a newcomer, but must let a server go.
+        A job that is about to end has no use for a newcomer, but must let a server go. A stop
+        ends first, by its own deadline.
         """
         if not (self.evaluator.scoring or self._late_scoring) or self.puts_off_regrouping:
             return False
         if self._has_deadline and "regroup" in self._requests:
-            return True
+            return self._request != "stopped" or bool(self._late_scoring)
         return ending == self._request == "regroup" and not self.rounds.wants_rest
 
     def _is_idle(self, admitting: bool) -> bool:

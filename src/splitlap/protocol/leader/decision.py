@@ -42,7 +42,7 @@ class Situation:
     has_uncollected: bool
     oldest: int  # the age of the oldest micro-batch that is yet to join one
     # The checkpoint.
-    can_save: bool  # none is open, and no scoring needs the last to stay the newest
+    can_save: bool  # none is open
     has_work: bool
     has_absences: bool  # enough time waited for offices to need saving by itself
     is_save_due: bool

@@ -37,7 +37,6 @@ LEAST_EVALUATION_GAP_SECONDS = 45
 POINTS_A_JOB = 15  # at the least, if checkpoints come often enough
 GAP_FOR_EACH_SECOND_TAKEN = 30
 LEAST_GAP_FOR_EACH_SECOND_TAKEN = 4  # even if that leaves the job fewer points
-BASE_AWAITED_SECONDS = 5  # by the first checkpoint
 MOST_TRIES = 3  # for an office's score that no later evaluation could make up for
 RETURN_SECONDS, LAST_RETURN_SECONDS = 15, 60  # for offices that have lost their connection
 ARRIVAL_SECONDS = 5  # for a moved office. If it takes longer, it scores in a round of its own
@@ -114,7 +113,7 @@ class Evaluator:
         if asked and self.scoring is None:
             self._checking.note_asked(asked, newest)
             others = frozenset(self.directory.accounts.keys() - asked)
-            self._order = t.StartEvaluation(done=others, spares_saves=True, is_check=True)
+            self._order = t.StartEvaluation(done=others, is_check=True)
             self.scoring, self._awaited, self._outdated = newest, set(self.servers), set()
             for server in self.servers:
                 self.core.emit(ToShard(server, replace(self._order, is_ahead=self._is_ahead)))
@@ -212,14 +211,6 @@ class Evaluator:
     def is_at_scored_start(self) -> bool:
         """Whether no step has been saved since the scored checkpoint that the job went on from."""
         return self._start_was_scored and self.measures.record.saved == self._start.saved
-
-    def holds_up_barrier(self, now: float) -> bool:
-        """Tells whether the next checkpoint must wait for this evaluation.
-
-        A rollback can go on scoring only the newest checkpoint, or the base at some cost.
-        """
-        is_first = not self.measures.record.trained and now - self._began_at < BASE_AWAITED_SECONDS
-        return self.scoring is not None and (is_first or self.is_at_scored_start)
 
     def note_time(self, now: float) -> None:
         """Keeps the time of the next scoring, for whichever generation comes next."""
@@ -330,7 +321,7 @@ class Evaluator:
 
     def score_last(self, newest: Record, now: float) -> bool:
         """Scores the last checkpoint. First, those who missed the start score the base."""
-        on_their_way = (self._left_at.get(x, -inf) for x in self.moved - self._present())
+        on_their_way = (self._left_at.get(x, -inf) for x in self.moved - self.listed)
         if now - max(on_their_way, default=-inf) < ARRIVAL_SECONDS:
             return True
         if self.scoring is None and self.scored_last == newest.trained:
@@ -527,6 +518,8 @@ class Evaluator:
         return {*self.directory.answered, *self.history.non_scorers} - self.directory.scorers
 
     def _begin(self, record: Record, order: t.StartEvaluation, now: float) -> None:
+        if not record.trained or self.is_at_scored_start:  # no later scoring could make up for it
+            order = replace(order, asks_all=True)
         self.scoring, self._order, self._began_at, self._kept_at = record, order, now, now
         if order.last:
             self.history = self.history.without_subject()
@@ -545,8 +538,6 @@ class Evaluator:
         """Begins a round for the offices that are there and have not scored."""
         done = self._done(record) | self._late
         order = replace(self._order, done=done, is_untrained=not record.trained)
-        order = replace(order, asks_all=order.asks_all or order.is_untrained)
-        order = replace(order, spares_saves=not self.is_at_scored_start)
         self._awaited, self._outdated = set(self.servers), set()
         if self._is_ahead:
             order = replace(order, is_ahead=True)
@@ -603,10 +594,7 @@ class Evaluator:
             self.core.emit(KeepScores())
             return
         order, done = self._order, self._done(record)
-        is_newest = record.number == self.measures.record.number
-        is_needed = is_newest and (order.last or self.is_at_scored_start)
-        is_needed = is_needed or order.asks_all or not record.trained
-        if is_needed and self.history.batches:
+        if (order.last or order.asks_all) and self.history.batches:
             too_few = 2 * len(done) <= self._voters()
             if too_few and not (self.is_stopping and done):
                 self._late.clear()
@@ -621,7 +609,7 @@ class Evaluator:
                 self.directory.accounts.keys() - self._mute() - done, now
             ):
                 return
-            if self._may_return(self.moved - done, now):
+            if self._may_return(self.moved - self._mute() - done, now):
                 return
         if not self._scores_kept(record, now):
             self._conclude(record, now)

@@ -69,7 +69,8 @@ def _regrouping(history: History, last: Record) -> Close:
 def halting(history: History, last: Record, final: Status, job: Job) -> Close:
     """Stops a job whose scores are yet to come."""
     final = replace(final, scoring="under way", is_doubted=True, notice=BEING_SCORED)
-    return replace(_regrouping(history, last), end=End(final, job))
+    close = replace(_regrouping(history, last), is_doubted=True, is_unscored=True)
+    return replace(close, end=End(final, job))
 
 
 def final_status(figures: Status, ending: Ending, tokens: int) -> Status:

@@ -56,10 +56,6 @@ class Scoring:
         """
         return self._order is not None and (not self._order.kept or bool(self._order.overtaken))
 
-    @property
-    def _may_hold_up_save(self) -> bool:
-        return not (self._order and (self._order.last or self._order.spares_saves))
-
     def start(self, sessions: Iterable[Session], order: t.StartEvaluation, earlier: bytes) -> None:
         """Begins a round. `earlier` is the client block to score, if it is for latecomers."""
         able = [x for x in sessions if x.held_out and x.silent_rounds < MOST_SILENT_ROUNDS]
@@ -99,17 +95,15 @@ class Scoring:
         """Drops from the round the late offices that show no sign of work, and returns them.
 
         As with a trip, an office is at work while its link carries bytes or its computing may last.
-        Only a save cannot wait for that.
         """
         usual = median_low(each.turnaround for each in sessions) if self._under_way else 0
         since = now - max(LEAST_SECONDS_AWAITED, TURNAROUNDS_AWAITED * usual)
         late = [each for each, at in self._under_way.items() if each.owes_held_out and at < since]
         silent = [each for each in late if each.silence(now) > each.short_patience(patience)]
-        dropped = late if self._may_hold_up_save else silent
-        for session in dropped:
-            session.silent_rounds += session in silent
+        for session in silent:
+            session.silent_rounds += 1
             self.leave_out(session)
-        return dropped
+        return silent
 
     def call_off(self) -> list[Session]:
         """Ends the round, and returns those who had yet to score."""
