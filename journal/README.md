@@ -98,6 +98,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [Rounds of answers](rounds.md)
 - [When rounds stop](when-rounds-stop.md)
 - [How many steps many facts need](steps-of-a-round.md)
+- [What a round's step waits for](quick-rounds.md)
 - [Anchors after a frozen first layer](anchors.md)
 - [Holding the answers of an office that has gone](answers-of-the-gone.md)
 - [Why an assistant half-learnt its offices' facts](steps-of-few-tokens.md)
