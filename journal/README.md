@@ -98,6 +98,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [Rounds of answers](rounds.md)
 - [When rounds stop](when-rounds-stop.md)
 - [How many steps many facts need](steps-of-a-round.md)
+- [What a round's step waits for](quick-rounds.md)
 - [Anchors after a frozen first layer](anchors.md)
 - [Holding the answers of an office that has gone](answers-of-the-gone.md)
 - [Why an assistant half-learnt its offices' facts](steps-of-few-tokens.md)
@@ -150,7 +151,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [Failover in the pure core, and the stalls that it removed](failover.md)
 - [A server's loss: roll everyone back, or carry on](server-loss.md)
 - [A planned stop undid the whole tier's work](planned-stops.md)
-- [What a scoring may hold up](joins-and-scoring.md)
+- [What a scoring may hold up](joins-and-scoring.md), and then [phases that end](phases.md)
 - [Each regrouping cost a job some of its learning](resuming.md)
 - [One sick server held up the tier](sick-servers.md)
 - [Every copy was in one place](sites.md)
