@@ -121,7 +121,7 @@ def test_only_a_round_with_little_to_undo_is_hastened_by_its_batch(pupils, right
     assert haste_of_round(job, History(rounds=replace(book, pupils=()), checks=checks)) == 1
 
 
-def test_anchors_are_light_only_early_in_a_hasty_round_and_never_for_learnt_answers():
+def test_anchors_are_light_in_a_hasty_round_but_for_those_of_learnt_answers():
     def anchored(right, left):
         names, job = tuple(f"client-{n}" for n in range(16)), make_job(train(batch=128))
         book = RoundBook(lessons=dict.fromkeys(names, (SHORT_LESSON,)), pupils=names)
@@ -135,8 +135,8 @@ def test_anchors_are_light_only_early_in_a_hasty_round_and_never_for_learnt_answ
 
     prose, learnt = anchored(right=15, left=30)
     assert anchored(right=1, left=30) == anchored(right=1, left=17) == (prose / 4, learnt)
-    assert prose / 4 < anchored(right=1, left=10)[0] < prose
-    assert anchored(right=1, left=5) == (prose, learnt)
+    assert prose / 4 < anchored(right=1, left=10)[0] < prose / 2
+    assert anchored(right=1, left=5) == (prose / 2, learnt)
 
 
 def test_noise_and_contradiction_end_when_rounds_gain_nothing_and_block_nobody():

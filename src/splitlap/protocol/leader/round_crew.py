@@ -10,7 +10,7 @@
    lower where most of each kind of the pupils' answers are right.
 4. While most of all answers are wrong there is little to undo, and a round has *haste*: the root of
    its batch, by which `step_size.py` lengthens its steps. The noise of a few heavy anchors would
-   keep many facts at chance, so they are light in its first half, and then bring the prose back.
+   keep many facts at chance, so they are light. They weigh more late, to bring the prose back.
 5. A round has no lag, which would cost most of its answers.
 """
 
@@ -26,7 +26,7 @@ from splitlap.protocol.rounds import SHORT_LESSON, Offer
 
 LEAST_RATE = 1 / 5  # of the job's
 LIGHTEST = 1 / 8  # of their weight. With no anchors, long steps can ruin a model
-LIGHT_UNTIL, HEAVY_FROM = 0.5, 0.8  # of the round
+LIGHT_UNTIL, HEAVIER_FROM = 0.5, 0.8  # of the round
 
 
 def haste_of_round(job: Job, history: History) -> float:
@@ -39,8 +39,8 @@ def haste_of_round(job: Job, history: History) -> float:
 
 def lightness(haste: float, done: float) -> float:
     """Applies rule 4: the share of their weight that anchors have, after that share of a round."""
-    to_go = min(1, max(0, (HEAVY_FROM - done) / (HEAVY_FROM - LIGHT_UNTIL)))
-    return float(max(LIGHTEST, haste**-2) ** to_go)
+    to_go = min(1, max(0, (HEAVIER_FROM - done) / (HEAVIER_FROM - LIGHT_UNTIL)))
+    return float(max(LIGHTEST, haste**-2) ** ((1 + to_go) / 2))
 
 
 def batch_of_round(job: Job, trips: int) -> float:
