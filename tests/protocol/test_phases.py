@@ -6,6 +6,7 @@ from test_failover import members, run, times
 from test_holding_up import job
 from test_scoring_waits import amid_a_scoring, slow_to_score, until
 from test_sick_servers import under_dying_leaders
+from test_verdicts import leader_with, scored
 
 from simulator import tier
 from simulator.office import Learner
@@ -13,8 +14,10 @@ from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from simulator.world import World
 from splitlap.job import Train
 from splitlap.protocol import messages as m
-from splitlap.protocol.evaluation import Candidate
+from splitlap.protocol import tier_messages as t
+from splitlap.protocol.evaluation import Candidate, History
 from splitlap.protocol.leader.core import DRAIN_SECONDS, STOP_SECONDS
+from splitlap.protocol.leader.effects import ToShard
 
 
 def test_a_job_ends_though_no_leader_outlives_one_offices_score():
@@ -142,3 +145,14 @@ def test_no_save_waits_for_the_scoring_of_a_resumed_jobs_start():
     until(world, lambda: world.referee.newest.record.number > start)
     assert evaluator.scoring.number == start
     until(world, lambda: len(evaluator.history.row(start).scores) == 32)
+
+
+def test_a_job_that_ends_while_its_last_checkpoint_is_scored_on_the_way_scores_it_once():
+    leader = leader_with(scored(History(), 0, 1, a=3), 1, "a", max_seconds=9)
+    leader.directory.owners, leader.directory.scorers = {"a": "server"}, {"a"}
+    leader.evaluator.score(leader.measures.record, 0)
+    leader.measures.ending = lambda: "limit"
+    assert ToShard("server", t.EndEvaluation()) in leader.poll(1)
+    leader.from_shard("server", t.Scored(), 1)
+    orders = (x.message for x in leader.poll(100) if isinstance(x, ToShard))
+    assert [x.last for x in orders if isinstance(x, t.StartEvaluation)] == [True]

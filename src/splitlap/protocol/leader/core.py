@@ -586,8 +586,6 @@ class Leader(Core):
     def _can_save(self, ending: Exit | None) -> bool:
         if ending == "diverged":
             return self.open is None and not self.evaluator.scoring
-        if self._has_salvage and not ending and self._awaits_offices():  # they may owe scores
-            return False
         return self.open is None
 
     def _situation(self, ending: Exit | None, admitting: bool, is_asked: bool) -> Situation:
@@ -642,6 +640,8 @@ class Leader(Core):
         if only_waits and self.measures.attendance.take_note():
             self.emit(KeepScores())
         self._send_plan(situation.is_admitting, situation.is_collecting)
+        if situation.is_at_rest and self.measures.ending() and not self.rounds.may_follow:
+            self.evaluator.note_ending()
         if situation.is_at_rest and action is not Action.COLLECT:
             self._score_at_rest(ending)
         match action:
@@ -708,7 +708,7 @@ class Leader(Core):
 
     def _is_barrier_due(self, has_work: bool) -> bool:
         if self._has_salvage:
-            return not self._awaits_offices()
+            return True
         for_a_score = self.evaluator.wants_checkpoint()
         return self.cadence.is_due(self.version + 1, has_work, self.now, for_a_score)
 

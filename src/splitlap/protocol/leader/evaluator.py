@@ -4,7 +4,8 @@
    stays on it. Whoever comes later belongs to the next, unless too few have scored for a verdict.
 2. Scorings come by the job's clock. No regrouping waits for one or begins one: the next generation
    asks those who are missing, on the same checkpoint.
-3. A stop calls off a scoring on the way, since the last checkpoint's takes its place.
+3. A stop calls off a scoring on the way, since the last checkpoint's takes its place. So does any
+   ending, if both would be of the same weights.
 
 A checkpoint after which all would wait for its scores is scored *ahead*, while it is being saved.
 Those scores are set aside until its commit, so the history knows only committed checkpoints.
@@ -147,6 +148,12 @@ class Evaluator:
 
     def note_abandoned_checkpoint(self) -> None:
         self._is_void |= self._is_ahead
+
+    def note_ending(self) -> None:
+        """Call it when the newest checkpoint is the job's last, and no round can follow."""
+        is_last = self.scoring and self.scoring.weights_from == self.measures.record.weights_from
+        if is_last and not (self._order.is_check or self._is_void):
+            self._call_off()
 
     def _call_off(self) -> None:
         """Applies rule 3. The base model's scores are needed in any case."""
@@ -632,7 +639,8 @@ class Evaluator:
 
     def _is_late(self, client: str) -> bool:
         came_at, _ = self.directory.stays[client]
-        return came_at > self._listed_at and not self._is_expected(client, came_at)
+        is_first = client not in self._left_at and came_at - self._led_since < RETURN_SECONDS
+        return came_at > self._listed_at and not (is_first or self._is_expected(client, came_at))
 
     def _is_expected(self, client: str, now: float) -> bool:
         patience = LAST_RETURN_SECONDS if self._is_final else RETURN_SECONDS

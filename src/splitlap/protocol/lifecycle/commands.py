@@ -343,7 +343,8 @@ def _saved(commit: Commit, save: Save) -> Commit:
 def _is_overruled(state: State, end: End) -> bool:
     ending = end.final.ending
     has_newcomers = ending in ("complete", "incomplete") and bool(state.offices - end.offices)
-    is_withdrawn = ending == "stopped" and not state.commit.orders.is_stopping
+    is_stopping = state.commit.orders.is_stopping or state.commit.late_scoring
+    is_withdrawn = ending == "stopped" and not is_stopping
     return state.job != end.job or has_newcomers or is_withdrawn
 
 
