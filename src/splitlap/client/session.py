@@ -349,11 +349,7 @@ class Office:
             self.is_astray = True
             return False
         self._mark = welcome.marks[-1:]
-        options, passes = self.dialler.options, self.learner.lessons.passes
-        note_account(
-            self.settings, options.folder, welcome.account, passes, self._may_have_repeated
-        )
-        if objection_to(self.settings, options.policy, options.folder):
+        if not self._terms_allow(welcome.account):
             return False
         if self._has_new_parts or not self.core.generation:
             self._note_accepted(welcome.generation)
@@ -367,6 +363,12 @@ class Office:
         if welcome.round:
             self._note_round(welcome.round)
         return True
+
+    def _terms_allow(self, account: Account) -> bool:
+        """Checks them again, since the ledger may show passes of which it has lost the record."""
+        options, passes = self.dialler.options, self.learner.lessons.passes
+        note_account(self.settings, options.folder, account, passes, self._may_have_repeated)
+        return not objection_to(self.settings, options.policy, options.folder)
 
     def _note_saved(self, account: Account) -> None:
         self._loop.run_in_executor(None, self.log.sync)  # for the audit
