@@ -1653,7 +1653,7 @@ def test_a_generation_after_a_recovery_carries_its_mark(cluster, monkeypatch):
 
     async def begin():
         await (watch := Watch(open_server(Path("s0.invite")), S0.resolve())).take_commit()
-        return await open_generation(JOB, Mock(job=JOB), ["s0"], watch, engine)
+        return await open_generation(JOB, Mock(job=JOB, record=Record()), ["s0"], watch, engine)
 
     lose(cluster)
     recovered(BACKUP), recovered(BACKUP)
