@@ -13,7 +13,7 @@ def test_a_server_that_holds_an_office_does_not_miss_a_cancellation_as_the_wait_
         async def wait():
             task.cancel()
 
-        watch = SimpleNamespace(commit=SimpleNamespace(final=None), seen_at=math.inf)
+        watch = SimpleNamespace(commit=SimpleNamespace(ending=None), seen_at=math.inf)
         node = SimpleNamespace(tier=SimpleNamespace(member=None, wait=wait), watch=watch)
         channel = SimpleNamespace(closed=True)
         task = asyncio.create_task(Node._await_generation(node, channel, False))

@@ -31,5 +31,5 @@ def test_an_office_that_left_a_stopped_job_is_noted_as_gone_at_the_resume(monkey
         if leaves:
             server._note_departure(channel)
     assert gone() == []
-    server.watch.commit.final = None
+    server.watch.commit.ending = None
     assert gone() == ["dead"]
