@@ -81,7 +81,7 @@ class CutShort(BaseException):
 def stand_ins():
     """No server listens, and no job needs its trial."""
     with (
-        patch.object(checkpoints, "_copies", lambda _, at: real_copies(SERVER, at)),
+        patch.object(checkpoints, "_copies", lambda _, *wanted: real_copies(SERVER, *wanted)),
         patch.object(control, "deliver"),
         patch.object(holdings, "announce"),
         patch.object(removal, "read_status", return_value=None),
