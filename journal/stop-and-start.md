@@ -110,3 +110,18 @@ In [the second table's run](where-the-time-goes.md), two regroupings for a serve
 3. The last 45 to 60 s were one server's. It now [borrows](lent-passes.md#in-a-drain).
 
 No real servers have run these three. Offices that are all slow for another reason can still draw too much credit.
+
+## A server that misses the start
+
+In both full runs after 0.5.0, the first generation had 15 of the 16 servers. In the second the job was decided at 90 s. Half of the servers had loaded 8 s later and the last 40 s later, and the tier went on without that one at 121 s.
+Its join then stopped the others, and all 16 trained only from 219 s. After all were killed, two took 46 and 67 s to load, and that cost another regrouping. Those servers' hosts took a third of their time, and yet they were mostly idle.
+
+| change | loading phi-1_5's shape on four cores, s |
+|---|---|
+| **Keep the int8 weights that the probe lays out** while the offices are awaited. They depend on no key of the job | 3.3, 3.3, 2.5 before; 1.2, 1.3, 1.0 after |
+| **Fewer meetings of the threads.** A probe converted a megabyte at a time on all cores, and the head was rounded in 400 pieces. Each piece waits for the slowest core, some 30,000 times in all. Pieces now grow with the threads, and the head has one | With the probe, as at a restart: 5.9 before, 4.0 after |
+| The same, with one of the four cores shared with a busy program | 9.1, 8.0 before; 4.9, 5.4 after |
+
+**Beginning with the offices that are ready was not built.** Half of them had loaded after 22 s and the last after 29, and the servers met after 24. So it could gain 5 s of 148.
+The first 90 s are the offices', 33 to a machine. Timing itself takes an office 8.5 s of one core, or about half of that with one trial of each part, and loading 1.3. The servers' probes run meanwhile already.
+So **a first update within a minute is still missed,** and on these machines what binds is their crowded offices.

@@ -20,6 +20,7 @@ from splitlap.learning.layout import Learnt
 from splitlap.learning.model_files import Unwritten
 from splitlap.learning.precision import layer_precision
 from splitlap.learning.stack import Graph, Stack, Stem
+from splitlap.learning.threads import on_one_core
 
 NO_LOSS = -100
 
@@ -35,7 +36,8 @@ def _load(base: Base, server: bool, device: torch.device) -> tuple[Stem, Stack, 
     bias = None if base.head.bias is None else base.stored(base.head, "bias")
     weight, rounded = base.stored(base.head, "weight"), allows_16_bits(base.job, device)
     cap = base.logit_cap
-    head = CappedHead(weight, cap, device) if cap else Head(weight, bias, device, rounded)
+    with on_one_core():
+        head = CappedHead(weight, cap, device) if cap else Head(weight, bias, device, rounded)
     base.forget_read_pages()
     return stem, stack, head
 

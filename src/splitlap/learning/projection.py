@@ -12,7 +12,7 @@ from splitlap.learning.kernels import narrow, wide
 # torch gives fp32 products to MKL, which runs at a third of oneDNN's speed on AMD processors.
 ONEDNN = torch.backends.mkldnn.is_available() and torch.backends.mkl.is_available()
 FEWEST_ONEDNN_PRODUCTS = 2**21  # below this its set-up costs more than it saves
-CACHED_VALUES = 2**18
+CACHED_VALUES = 2**18  # for each thread
 
 
 def linear(rows: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
@@ -29,7 +29,7 @@ def _suits_onednn(rows: Tensor, weight: Tensor) -> bool:
 
 
 def _linear_in_pieces(rows: Tensor, weight: Tensor, bias: Tensor | None) -> Tensor:
-    pieces = weight.split(max(1, CACHED_VALUES // weight.shape[1]))
+    pieces = weight.split(max(1, CACHED_VALUES * torch.get_num_threads() // weight.shape[1]))
     outputs = torch.cat([linear(rows, piece.to(rows).contiguous()) for piece in pieces], 1)
     return outputs if bias is None else outputs.add_(bias.to(rows))
 

@@ -2,8 +2,9 @@
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from typing import TypeVar
 
 import psutil
@@ -28,6 +29,17 @@ def use_cores(cores: int) -> None:
     torch.set_num_threads(cores)
     if cores > 1:
         watcher()
+
+
+@contextmanager
+def on_one_core() -> Iterator[None]:
+    """For thousands of small operations, at each of which a team would wait for its slowest."""
+    before = torch.get_num_threads()
+    use_cores(1)
+    try:
+        yield
+    finally:
+        use_cores(before)
 
 
 def executor(name: str, cores: int, threads: int = 1) -> ThreadPoolExecutor:
