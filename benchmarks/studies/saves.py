@@ -1,6 +1,7 @@
 """Times a large adapter's exchange, its checkpoint and its leader's death, on a real tier.
 
-    python -m benchmarks.studies.saves DIR --layers 24 --width 1024 --rank 256 --cores 6
+    python -m benchmarks.studies.saves DIR --layers 24 --width 1024 --rank 256 --cores 5 \\
+        --offices 24 --batch 32 --versions 5
 
 That is the main job's 100M weights on a smaller model, for a machine of 32 cores and 64 GiB. The
 servers' lanes run real passes for `many_offices`' light offices, and the links are not shaped.
@@ -16,6 +17,7 @@ from typing import Any
 
 import psutil
 
+from benchmarks import many_offices
 from benchmarks.apart.phases import step_seconds
 from benchmarks.many_offices import Tier
 from splitlap.storage.commit import read_commit
@@ -23,6 +25,7 @@ from splitlap.storage.events import read_events
 
 Event = dict[str, Any]
 LONGEST_WAIT_SECONDS = 300
+MERGE_EVERY = 2  # as in `many_offices`
 
 
 class WholeServers(Tier):
@@ -66,13 +69,17 @@ def time_checkpoint(tier: WholeServers) -> None:
 
 
 def time_death(tier: WholeServers) -> None:
-    tier.first("step", time.time())
+    """Kills it a version after a merge that no checkpoint has."""
+    due = tier.first("commit")["version"] + MERGE_EVERY
+    while max(x["number"] for x in tier.events("step") if x["side"] == "server") < due:
+        time.sleep(0.2)
     began = time.time()
     tier.servers[read_commit(tier.cluster.shared)[0].leader].kill()
     start = tier.first("resume", began)
     trip = tier.first("apply", start["time"])
-    moments = {x: tier.first(x, began)["time"] - began for x in ("checkpoint", "resume", "copy")}
-    moments["commit"] = next(iter(tier.events("commit", began)), start)["time"] - began
+    points = {x: tier.events(x, began) for x in ("checkpoint", "resume", "commit")}
+    points["accept"] = tier.events("accept", start["time"])
+    moments = {x: found[0]["time"] - began for x, found in points.items() if found}
     version = start.get("salvaged_version", start["version"])
     applied = [x for x in tier.events("apply") if x["generation"] < start["generation"]]
     print(
@@ -86,7 +93,7 @@ def main() -> None:
     parser = argparse.ArgumentParser("python -m benchmarks.studies.saves", description=__doc__)
     parser.add_argument("out", type=Path, metavar="DIR")
     sizes = {"servers": 4, "cores": 1, "offices": 8, "layers": 13, "width": 512, "rank": 128}
-    for name, default in (sizes | {"batch": 16, "versions": 4}).items():
+    for name, default in (sizes | {"batch": 16, "versions": 5}).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     given = parser.parse_args()
     given.paces, given.set = [1], [  # a pace keeps `Tier` from giving each server one core
@@ -94,6 +101,7 @@ def main() -> None:
         *("train.sequence_length=256", "train.window=4", "train.max_lag=3", "train.epochs=2000"),
         *(f"train.batch={given.batch}", f"checkpoint.every_versions={given.versions}"),
     ]  # fmt: skip
+    many_offices.OFFICES_A_PROCESS = 2  # these have a wide layer to compute
     given.out.mkdir(parents=True)
     with ExitStack() as cleanup:
         tier = WholeServers(cleanup, given)
