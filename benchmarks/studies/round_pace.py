@@ -39,6 +39,7 @@ class Case:
     batch: int = 8
     servers: int = 16
     trip: float = 1.4  # seconds for both passes of a whole micro-batch, on a middling server
+    straggler: float = 0.0  # if any, the last two servers take so many times as long
     length: float = 1.0  # of a round's trips, as a share of that
     step: float = 0.6  # seconds
     max_lag: int = 3  # the job's
@@ -82,7 +83,9 @@ def paced(case: Case, seconds: Counter[str]) -> type[Member]:
         def __init__(self, name: str, *given: Any) -> None:
             super().__init__(name, *given)
             self._cores = Shared(self)
-            self._trip = case.trip * SLOWNESS[self.replicas.servers.index(name) % len(SLOWNESS)]
+            number = int(name.rpartition("-")[2])
+            straggler = case.straggler if number >= case.servers - 2 else 0
+            self._trip = case.trip * (straggler or SLOWNESS[number % len(SLOWNESS)])
             if not self.replicas.start.record.version:  # the main pass is not what is timed
                 self._trip /= 100
 

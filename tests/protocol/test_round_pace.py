@@ -21,6 +21,11 @@ def test_a_step_waits_for_one_pass_of_the_slowest_server(pupils, batch):
     assert 6 <= pace.anchors <= case.servers
 
 
+def test_no_step_waits_for_a_server_that_two_usual_passes_would_outrun():
+    case = Case(offices=40, pupils=32, straggler=2.9, versions=15)
+    assert measure(case).seconds < case.step + 0.7 * case.straggler * case.trip
+
+
 def test_a_round_with_a_batch_of_one_takes_on_no_trips_that_would_only_wait():
     assert simulate_mixed(1158).status.ending == "complete"
 

@@ -2,7 +2,8 @@
 
 A server borrows if it is slow, or if it is busy with offices that have more than its share of the
 work, and are too large for a move to mend that. In a drain, which all wait for, it borrows if it
-would end well after the others.
+would end well after the others. A round's step waits for one pass of each server, so there it
+borrows if a usual server could run that after its own, and still end first.
 
 Offices with cuts of their own have little room to catch up, and servers' speeds drift sooner than
 moves can follow. So in such a job, if it has a lag, any server with more than its share borrows.
@@ -20,6 +21,7 @@ from splitlap.protocol.tier_messages import Borrow, Lender
 
 LEAST_BUSY = 0.4  # a server that limits its offices may still wait half the time for versions
 EVEN_TOLERANCE = 0.05
+LONG_PASS_SECONDS = 0.1  # shorter trips share passes, so their time shows how full those were
 LEAST_SPARE = 0.005  # so that a borrower has lenders even if none is ahead
 LINGER_SECONDS = 30  # after its last need, so that a server's loans end before they are taken back
 
@@ -38,8 +40,20 @@ class Broker:
     @property
     def paces(self) -> dict[str, float]:
         """Each server's time for a micro-batch with the lanes that it borrows, over the median."""
-        paces = self._placement.paces
+        paces = self._own_paces
         return paces | {server: paces[server] / reach for server, reach in self.reach.items()}
+
+    @property
+    def _own_paces(self) -> dict[str, float]:
+        return self._placement.paces | self._paces_in_round
+
+    @property
+    def _paces_in_round(self) -> dict[str, float]:
+        """No server is then busy enough for `Placement`, but all run one pass at a time."""
+        if not (self._batching.is_round and self._usual_seconds > LONG_PASS_SECONDS):
+            return {}
+        loads = ((x, it.load.seconds_per_micro_batch) for x, it in self._placement.reports.items())
+        return {server: own / self._usual_seconds for server, own in loads if own}
 
     def review(self, now: float, is_draining: bool = False) -> list[str]:
         """Works out who needs lanes. Returns the servers that are to be sent their `terms`."""
@@ -47,8 +61,10 @@ class Broker:
         paces = (report.load.seconds_per_micro_batch for report in placement.reports.values())
         self._usual_seconds = median_low([pace for pace in paces if pace] or [0])
         self._slow = {server for server in placement.servers if placement.is_slow(server, now)}
+        self._slow |= {server for server, pace in self._paces_in_round.items() if pace > 2}
+        own = self._own_paces
         needs = self._overloads() | (self._backlogs() if is_draining else {})
-        needs |= {x: max(needs.get(x, 1), placement.paces[x]) for x in sorted(self._slow)}
+        needs |= {x: max(needs.get(x, 1), own[x]) for x in sorted(self._slow)}
         self._needed_at |= dict.fromkeys(needs, now)
         recent = (server for server, at in self._needed_at.items() if now - at < LINGER_SECONDS)
         self.reach = {server: needs.get(server, 1) for server in recent}
@@ -59,7 +75,7 @@ class Broker:
         """Returns what that server may borrow. `grants` are slots that no tally has yet."""
         if home not in self.reach:
             return Borrow()
-        tallies, lenders = self._batching.tallies, {}
+        tallies, paces, lenders = self._batching.tallies, self._own_paces, {}
         unfit = {home, *self._slow, *self._placement.suspects}
         guests = Counter[str]()
         for other in self.reach.keys() - {home}:
@@ -69,7 +85,7 @@ class Broker:
             may_lend = self._evens_out or self.reach.get(server, 1) == 1 or home in self._slow
             if may_lend and server not in unfit:
                 own = tally.scheduled + grants.get(server, 0) - sum(tally.lent.values())
-                seconds = self._usual_seconds * self._placement.paces[server]
+                seconds = self._usual_seconds * paces[server]
                 trips = max(0, own) + guests[server]
                 lenders[server] = Lender(trips, seconds, self._spare.get(server, 1))
         return Borrow(self.reach[home] if lenders else 1, lenders, home in self._slow)

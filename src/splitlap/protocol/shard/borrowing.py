@@ -65,7 +65,7 @@ class Borrowing:
 
     def follow(self, terms: Borrow) -> None:
         gone, self.terms = self.terms.lenders.keys() - terms.lenders.keys(), terms
-        self.pipeline.has_lenders = terms.reach > 1
+        self.pipeline.loans = terms
         lanes = ceil(self.costs.lanes * self.servers_worth)
         self.trips.desk.workload.note_loans(terms.reach, lanes)
         for lender in sorted(gone):

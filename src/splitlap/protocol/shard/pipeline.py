@@ -30,7 +30,7 @@ from splitlap.protocol.outcomes import Outcome as Outcome
 from splitlap.protocol.shard.admission import Costs
 from splitlap.protocol.shard.effects import AnchorPass
 from splitlap.protocol.shard.session import Session, Stage, Trip
-from splitlap.protocol.tier_messages import Plan
+from splitlap.protocol.tier_messages import Borrow, Plan
 
 _PLACE = attrgetter("place")
 LONGEST_PASSED_OVER_SECONDS = 10  # or an office's last trip waits for most of the others' work
@@ -71,7 +71,7 @@ class Pipeline:
         self.ration = 0  # if it is slow, the most micro-batches in a pass, and the most slots
         self.slowest_seconds = 0.0  # that any office has taken to answer
         self._parked = 0
-        self._is_in_round = self.has_lenders = False
+        self._is_in_round, self.loans = False, Borrow()
         self._places = count()
         self._last_kind = "forward"
 
@@ -333,7 +333,7 @@ class Pipeline:
         # The version waits for its longest backward pass, so those also count on lanes that a
         # shorter kind is about to leave.
         long = sum(isinstance(each, Pass) and each.kind == "backward" for each in running)
-        if long and self.spares_cores and self.has_lenders:  # whose cores it would not share
+        if long and self.spares_cores and self.loans.reach > 1:  # a lender has cores of its own
             return None
         trips = trips[: self._share(len(ready), self.costs.lanes - long)]
         aged = any(trip.redone or trip.computed_at != version for trip in trips)

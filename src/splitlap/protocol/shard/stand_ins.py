@@ -74,7 +74,11 @@ class StandIns:
         usable = {office: anchors for office, anchors in usable.items() if anchors}
         self._plan_targets(usable, newly_idle)
         self._draws = [x for x in self._draws if x.office in usable and self._is_in_time(x.version)]
-        for office, weight in self._choose({x: close.held[x] for x in usable}, close):
+        chosen = self._choose({x: close.held[x] for x in usable}, close)
+        is_behind = any(isinstance(each, AnchorPass) for each in self._running)
+        if is_behind and pipeline.spares_cores and pipeline.loans.is_slow:
+            return  # that one joins this version, which would wait for a second beside it
+        for office, weight in chosen:
             anchor = self._pick(usable[office])
             self._draws.append(Draw(office, anchor, weight, pipeline.version))
             self._targets_earned += bool(anchor.target)
