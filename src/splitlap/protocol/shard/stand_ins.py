@@ -162,8 +162,12 @@ class StandIns:
         # A learnt answer's target is nearly its label, so a heavy one could be read from a merge.
         return min(1, task.weight) if task.anchor.is_chat else task.weight
 
-    def _is_in_time(self, version: int) -> bool:
-        return ledger.is_fresh(version, self.pipeline.version, self.pipeline.anchors_lag)
+    def _is_in_time(self, version: int, lag: int | None = None) -> bool:
+        """A round's anchor begins within the trips' `lag`, and may end a version later."""
+        pipeline = self.pipeline
+        return ledger.is_fresh(
+            version, pipeline.version, pipeline.anchors_lag if lag is None else lag
+        )
 
     def _is_kept(self, office: str, anchor: Anchor) -> bool:
         sample = self.anchors.kept.samples.get(office)
@@ -210,7 +214,7 @@ class StandIns:
         for at, draw in enumerate(self._draws):
             if task := self._target_pass(draw.office, draw.anchor):
                 return task
-            if draw.anchor.target and ledger.is_fresh(version, pipeline.version, pipeline.max_lag):
+            if draw.anchor.target and self._is_in_time(version, pipeline.max_lag):
                 del self._draws[at]
                 firm = draw.anchor.vouched if draw.office in self._learnt else b""
                 return AnchorPass(draw.office, draw.anchor, version, draw.weight, firm)
