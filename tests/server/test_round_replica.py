@@ -104,3 +104,15 @@ def test_the_main_pass_gets_its_moments_back_but_not_its_old_momentum():
             assert not after[label].any()
         else:
             assert torch.equal(after[label], state[label])
+
+
+def test_only_the_rounds_own_state_crosses_for_a_checkpoint():
+    weights, state = main_pass(2, drawn(2, LAYOUT.size), drawn(LAYOUT.size), {})
+
+    def parts(collective):
+        replica = RoundReplica(FIRST, job_of(), collective, weights, state, WIDTH)
+        return replica.own_part(), replica.optimizer_state()
+
+    for own, whole in on_tier(2, parts):
+        assert own.keys() & state.keys() == {"steps", "fullest"}
+        assert whole.keys() > state.keys()

@@ -15,6 +15,8 @@ from splitlap.planning.recipe import reach
 from splitlap.server.collective import Collective
 from splitlap.server.replica import FULLEST, Replica
 from splitlap.server.salvaging import earlier_moments
+from splitlap.storage.room import Room
+from splitlap.storage.tensor_files import in_room
 
 STEPS = "steps"
 
@@ -38,8 +40,8 @@ class RoundReplica(Replica):
         at_rate, part = _at_rate_for(ranks.ranks, job, width), ranks.take(self._at_start)
         super().__init__(ranks.layout, at_rate, collective, part, own, upgraded=True)
         # The main pass's momentum would land long after its gradients, so it is let go.
-        names, moments = set(self._optimizer.layout.names), earlier_moments(state).items()
-        self._carried = {x: it.clone() for x, it in moments if x.rpartition("/")[0] in names}
+        names, moments = set(ranks.layout.names), earlier_moments(state).items()
+        self._carried = {x: it for x, it in moments if x.rpartition("/")[0] in names}
         self._other_steps = int(state.get(STEPS, 0)) - self._optimizer.steps
 
     def whole(self, part: Tensor, before: Tensor) -> Tensor:
@@ -50,9 +52,19 @@ class RoundReplica(Replica):
         return both
 
     def own_part(self) -> dict[str, Tensor]:
-        own = {self._prefix + label: tensor for label, tensor in self._optimizer.state().items()}
+        state = self._optimizer.state(is_lean=True)
+        own = {self._prefix + label: tensor for label, tensor in state.items()}
         steps = torch.tensor(self._other_steps + self._optimizer.steps)
-        return self._carried | own | self._own_state() | {STEPS: steps}
+        return own | self._own_state() | {STEPS: steps}
+
+    def _gather_state(
+        self, state: dict[str, Tensor], room: Room | None, group: Collective
+    ) -> dict[str, Tensor]:
+        """Every server has the main pass's state, so only the round's own crosses."""
+        whole = self._carried | super()._gather_state(state, room, group)
+        whole = in_room(whole, room) if room else whole
+        self._carried = {x: whole[x] for x in self._carried}  # so that the last copy can be freed
+        return whole
 
 
 def _at_rate_for(ranks: int, job: Job, width: int) -> Job:
