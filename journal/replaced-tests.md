@@ -508,6 +508,7 @@ Each awaits its independent check. A death no longer begins a scoring, so the te
 | test_poor_links: `..._a_stop_ends_soon...` | It passes: the job stops, and the poor office scores afterwards |
 | `simulator/tier`: a drain's limit | Stricter: arriving offices no longer excuse it |
 | test_slow_scorers: `test_no_save_waits_long...`; test_verdicts: `..._scored_again_before_a_reread_is_saved` | No save waits for a scoring now. So a poor link is always heard, and the reread's checkpoint follows the order to score at once. `test_no_save_waits_for_the_scoring_of_a_resumed_jobs_start` has the rest |
+| test_spreading: `test_moves_shorten...` | Replaced by `test_no_free_server_takes_on_more...`, since only servers that have finished now take offices. The scenes are the same |
 | test_ruin_in_turns | It reads the time of the next scoring under its new name |
 | test_open_limits: `..._outlives...`, `..._keep_returning`; test_spreading: `..._meets_a_scoring`; test_salvage: `..._within_a_minute` | They pass. The first two moved to test_phases, and the first now asks for the ending "complete" |
 

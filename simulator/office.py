@@ -33,7 +33,7 @@ class Learner:
         self.shared = self._scoring = Shared()
         self._kept: dict[BlockId, Shared] = {}
         self._version = self._scored = self._evaluation = 0  # the first counts every change
-        self._order: m.Evaluate | None = None  # until its score is whole
+        self._order: m.Evaluate | None = None  # the last
         self._has_undone = False  # steps that a merge covers go in the same change as it comes
         self._tapes: dict[int, Term] = {}
         self._gradient: list[Term] = []
@@ -86,7 +86,6 @@ class Learner:
         if self._scored < self.spec.held_out:
             payload = Symbol.of(shared=self._scoring)
             return m.HeldOutActivation(payload, self._evaluation, index=self._scored)
-        self._order = None
         return self._score()
 
     def _score(self) -> m.Score:

@@ -156,3 +156,27 @@ def test_a_job_that_ends_while_its_last_checkpoint_is_scored_on_the_way_scores_i
     leader.from_shard("server", t.Scored(), 1)
     orders = (x.message for x in leader.poll(100) if isinstance(x, ToShard))
     assert [x.last for x in orders if isinstance(x, t.StartEvaluation)] == [True]
+
+
+def test_an_office_that_drops_out_of_the_last_scoring_makes_nobody_score_twice(monkeypatch):
+    specs = (OfficeSpec(f"client-{n}", 10**4, 8 * (n % 2), rtt=1, chats=2) for n in range(8))
+    world = run(World(Scenario(job(batch=4, window=1), tuple(specs))), 40)
+    asked = orders_given(monkeypatch)
+    world.tier.stop_for_good()
+    until(world, lambda: asked)
+    world.hit(Fault("lose_connection", 0, target=1))
+    until(world, lambda: world.tier.final)
+    assert sorted(asked) == sorted([*world.processes, "client-1"])
+
+
+def test_the_others_take_offices_from_a_server_that_slows_down_in_the_last_scoring():
+    def seconds(slowdown):
+        world = slow_to_score()
+        world.tier.stop_for_good()
+        until(world, lambda: world.tier.generation.leader.evaluator.owing)
+        world.tier.slow_down(world.tier.servers[-1], slowdown)
+        took = until(world, lambda: world.tier.final)
+        assert all(each.loss_after for each in world.tier.final.clients)
+        return took
+
+    assert seconds(2.5) < 1.6 * seconds(1)

@@ -1,4 +1,4 @@
-"""A stop spreads the offices over the servers before it scores them."""
+"""The last scoring spreads the offices over the servers."""
 
 from random import Random
 
@@ -70,22 +70,20 @@ def test_an_office_that_vanishes_on_its_way_does_not_hold_the_stop_for_ever():
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_moves_shorten_the_longest_scoring_by_enough_or_are_not_made(seed):
+def test_no_free_server_takes_on_more_than_it_ends_in_time(seed):
     rng = Random(seed)
-    paces = {f"server-{n}": rng.uniform(0.1, 1) for n in range(rng.randint(1, 6))}
-    homes = {f"office-{n}": rng.choice(list(paces)) for n in range(rng.randint(0, 200))}
-    costs = {office: rng.uniform(0.3, 1.5) for office in homes}
+    paces = {f"server-{n}": rng.uniform(0.1, 1) for n in range(rng.randint(2, 6))}
+    free = rng.sample(sorted(paces), rng.randint(1, len(paces) - 1))
+    homes = {f"office-{n}": rng.choice(sorted(paces.keys() - free)) for n in range(200)}
 
-    def longest(places):
-        return max(
-            pace * sum(costs[x] for x in places if places[x] == s) for s, pace in paces.items()
-        )
+    def ends(places):
+        return {s: pace * sum(x == s for x in places.values()) for s, pace in paces.items()}
 
-    moves = even_out({s: {x: costs[x] for x in homes if homes[x] == s} for s in paces}, paces)
-    even = sum(costs.values()) / sum(1 / pace for pace in paces.values())
-    slack = 0 if moves else spreading.LEAST_SAVED_SECONDS
-    assert longest(homes | moves) <= even + 1.5 + slack
-    assert not moves or longest(homes | moves) <= longest(homes) - spreading.LEAST_SAVED_SECONDS
+    queues = {s: [x for x in homes if homes[x] == s] for s in paces.keys() - free}
+    moves = even_out(queues, free, paces)
+    after = ends(homes | moves)
+    assert {*moves.values()} == {*free} and max(after.values()) < max(ends(homes).values())
+    assert max(after.values()) <= min(after[x] + paces[x] for x in free) + max(paces.values())
 
 
 def test_offices_that_are_late_because_they_score_do_not_all_get_credit():

@@ -177,6 +177,8 @@ class Learner:
                     self._begin_round(work.round, work.account.server_set)
             case m.Evaluate():
                 return self._evaluate(work)
+            case m.HeldOutOutput() if self._scoring and self._scoring.result:
+                return replace(self._scoring.result, number=self._scoring.order.number)
             case m.HeldOutOutput():
                 self._mark(work)
                 return self._score_next()
@@ -326,7 +328,7 @@ class Learner:
 
     def _evaluate(self, order: m.Evaluate) -> m.HeldOutActivation | m.Score:
         scoring, rates = self._scoring, self.takes_feedback and order.with_answers
-        if scoring and scoring.sent and scoring.goes_on(order, self.snapshot, self.test, rates):
+        if scoring and scoring.sent and scoring.goes_on(order, self.snapshot, self.texts, rates):
             scoring.order = order
             return replace(scoring.sent, number=order.number)
         payload, head = order.payload, self.block.head
@@ -354,8 +356,8 @@ class Learner:
         scoring = self._scoring
         assert scoring is not None
         if not (following := next(scoring.batches, None)):
-            self._scoring = None
-            return scoring.score()
+            scoring.result, scoring.shared = scoring.score(), torch.empty(0)
+            return scoring.result
         marker, text = following
         feedback = text.feedback if scoring.rates else None
         batch = _with(text.batch, feedback)

@@ -97,7 +97,8 @@ class Scoring:
     is_thorough = False  # it has taught all of its text, so a check may go on to the last chat
     feedback = Preferences()
     recital: RecitalCheck | None = None
-    sent: m.HeldOutActivation | None = None  # the last, whose answer it awaits
+    sent: m.HeldOutActivation | None = None  # the last. A like order begins with that again
+    result: m.Score | None = None  # in case its server no longer waited for it
 
     def __init__(
         self,
@@ -118,15 +119,15 @@ class Scoring:
         self._test = Marker(head, test.digest, figures)
         is_due = texts.taught_digest and order.with_test
         self._sample = _taught_batch(train, snapshot, test, public) if is_due else None
-        self._snapshot, self._test_text = snapshot, test
+        self._snapshot, self._texts = snapshot, texts
         self._lessons = lessons or Lessons()
         self._taught, self._vouched, self._others = Marker(head), Marker(head), Marker(head)
         self._knows_kinds = bool(snapshot.manifest.spans)  # release 0.1.0 marked no chat
         every = self._batches(train, snapshot, test)
         self.batches = (x for x in every if not order.is_check or x[1].opens.any())
 
-    def goes_on(self, order: m.Evaluate, snapshot: Snapshot, test: FixedText, rates: bool) -> bool:
-        is_same_text = snapshot is self._snapshot and test is self._test_text
+    def goes_on(self, order: m.Evaluate, snapshot: Snapshot, texts: m.Texts, rates: bool) -> bool:
+        is_same_text = snapshot is self._snapshot and texts == self._texts
         return order.goes_on_from(self.order) and is_same_text and rates == self.rates
 
     def _batches(

@@ -120,7 +120,7 @@ class Office:
         self._exclusions, self._changes = Lookout(data, self._is_settling), Lookout(data)
         self._test_exclusions = Lookout(test_data) if test_data else None
         self._documents: dict[int, set[int]] = {}  # of each trip in flight
-        self._scored: set[int] = set()  # and of those since the last score
+        self._scored: set[int] = set()  # and of the last scoring
         self._is_recorded = True  # the terms and the snapshot that were last accepted
         self._failure: BaseException | None = None
         self._results = self._output_bytes = 0
@@ -453,7 +453,6 @@ class Office:
                     if isinstance(each, m.Evaluate):
                         self._evaluation = each
                     if isinstance(message, m.Score):
-                        self._scored = set()
                         tell_score(self._evaluation, message)
                     on_flushed = self._trace(each, (began, time.time()))
                     if message is not None:
@@ -472,8 +471,10 @@ class Office:
             self._documents[message.seq] = documents
         elif isinstance(message, m.Gradient):
             documents = self._documents.get(message.seq, documents)
-        if is_scored := isinstance(message, m.HeldOutActivation):
-            self._scored |= documents
+        is_scored = isinstance(message, m.HeldOutActivation)
+        if isinstance(message, m.HeldOutActivation):
+            is_new = documents and not message.index
+            self._scored = documents if is_new else self._scored | documents
             documents = documents or self._scored  # a scoring may ask a batch again
         of_tests = partial(self.learner.test.has_excluded_file, is_scored)
         if self._exclusions.ask(partial(self._has_excluded_file, documents)) or (

@@ -189,7 +189,7 @@ def _watch(
             if status:
                 folder.note_chosen(status.chosen)
                 display.show(status)
-        if status and status.ending:
+        if status and status.ending and status.scoring != "under way":
             return status
         if stop.received and status is None:  # there is nothing to save yet
             if signal.SIGINT in stop.received:

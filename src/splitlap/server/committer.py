@@ -216,8 +216,8 @@ class Committer:
         self._holders.set_result(holders)
 
     def status(self) -> Status:
-        if (final := self.watch.own_commit.final) and final.scoring == "awaits offices":
-            return replace(final)  # or a `run` might wait for them for ever
+        if (final := self.watch.own_commit.final) and final.scoring:
+            return replace(final)
         status = self._figures()
         notice = f"{status.notice} {awaited_notice([self.watch.own_commit])}".strip()
         status.notice = self.watch.obstacle or self.watch.unwritten or notice

@@ -37,7 +37,7 @@ from splitlap.protocol.leader.merge_ledger import MergeLedger
 from splitlap.protocol.leader.placement import MOVE_SECONDS, Placement
 from splitlap.protocol.leader.round_crew import lag_of_round
 from splitlap.protocol.leader.rounds import Next, Rounds
-from splitlap.protocol.leader.spreading import spread_for_scoring
+from splitlap.protocol.leader.spreading import Spreading
 from splitlap.protocol.leader.weighting import Weighting
 from splitlap.protocol.ledger import LONGEST_DELAY_SECONDS, Account, Record
 from splitlap.protocol.messages import Message
@@ -110,6 +110,7 @@ class Leader(Core):
         self.cadence = Cadence(job.checkpoint, now, start.version, now, now)
         directory, measures = self.directory, self.measures
         self.evaluator = Evaluator(self, servers, directory, measures, scores_start, current)
+        self._spreading = Spreading(self.evaluator, self.placement)
         self.rounds = Rounds(self.directory, self.measures, self.evaluator)
         for pupil in book.pupils:
             self.log("round", client=pupil, round=book.calls(pupil))
@@ -440,15 +441,10 @@ class Leader(Core):
         if self.progress:
             self.evaluator.expect(self.seconds / self.progress)
         self.evaluator.note_time(self.now)
+        self._spreading.review(self.now)
         self._offer_lanes(self.broker.review(self.now, self.plan.draining), {})
         if self.job.train.bound:  # with K = 0 all wait for a move, so those follow a commit
             self._move_clients()
-        is_draining = self._request == "stopped" and self.batching.total("open_trips")
-        if is_draining and not self.evaluator.moved:
-            moves = spread_for_scoring(self.placement, self.directory, self.measures, self.now)
-            self.evaluator.note_moves(moves)
-            for client, server in moves.items():
-                self.emit(ToShard(self.directory.owners[client], t.Move(client, server, False)))
 
     def _is_at_rest(self) -> bool:
         """Tells whether all is saved that the offices which are here may send."""

@@ -90,12 +90,14 @@ class Evaluator:
         self._tries: Counter[tuple[int, str]] = Counter()  # by checkpoint and office
         self._checks: Counter[tuple[int, str]] = Counter()  # likewise, on taught text
         self._asked: set[str] = set()  # in this round, and on the connection that each has now
+        self._ordered: set[str] = set()  # likewise, with those who hold nothing out
+        self._heard: set[str] = set()  # in the last checkpoint's scoring, likewise
         self._left_at: dict[str, float] = {}
         waited = min(self.history.waited_seconds, LAST_RETURN_SECONDS - RETURN_SECONDS)
         self._led_since = measures.now - waited  # or leaders that keep dying would wait for ever
         self.kept_out_at = -inf  # when the servers last let no office in
         self.is_stopping = False
-        self.moved: set[str] = set()  # to other servers for a stop, which must not cost their votes
+        self.moved: set[str] = set()  # or cut off by their servers, which must not cost their votes
         self._stage: int | None = None  # of the epochs, at the last barrier for a score
         self._outdated: set[str] = set()  # who may have scored other text in this evaluation
         self._scorecards: dict[int, Scorecards] = {}
@@ -132,7 +134,7 @@ class Evaluator:
     def close_list(self) -> None:
         """Call it once all that follows from the end of a round has begun."""
         if self.scoring is None:
-            self._late, self._listed_at = set(), self.measures.now
+            self._late, self._heard, self._listed_at = set(), set(), self.measures.now
 
     def score_if_due(self, record: Record, now: float) -> None:
         if now >= self.due_at:
@@ -289,7 +291,8 @@ class Evaluator:
             self.history = replace(self.history, splits=splits | {client: texts.split})
 
     def note_release(self, client: str, now: float) -> None:
-        self._asked.discard(client)
+        for offices in self._asked, self._ordered, self._heard:
+            offices.discard(client)
         self._left_at[client] = now
 
     def note_roster(self, clients: frozenset[str]) -> None:
@@ -544,6 +547,8 @@ class Evaluator:
     def _ask(self, record: Record) -> None:
         """Begins a round for the offices that are there and have not scored."""
         done = self._done(record) | self._late
+        if self._order.last and record.trained:
+            done |= self._heard - self.directory.scorers  # no score shows that they are done
         order = replace(self._order, done=done, is_untrained=not record.trained)
         self._awaited, self._outdated = set(self.servers), set()
         if self._is_ahead:
@@ -555,11 +560,43 @@ class Evaluator:
             order = replace(order, overtaken=subject.block if subject else None)
             if not order.latecomers:
                 self._awaited.clear()
-        self._asked = self._present() - self._late
+        self._asked, self._ordered = self._present() - self._late, self.listed - done
         self._tries.update((record.trained, client) for client in self._asked)
         self._kept = None
         for server in filter(self._awaited.__contains__, self.servers):
             self.core.emit(ToShard(server, order))
+
+    @property
+    def at_work(self) -> set[str]:
+        """Names the servers that have yet to end this round."""
+        return self._awaited
+
+    @property
+    def owing(self) -> set[str]:
+        """Names those who are at the last checkpoint's score, and could go on elsewhere."""
+        return self._ordered - self._heard if self._last_round() else set()
+
+    def ask_at(self, server: str) -> None:
+        """Has a server that has ended its part of this round take on those who have come to it."""
+        if not (record := self._last_round()) or server in self._awaited:
+            return
+        new = self.listed - self._ordered - self._heard - self._done(record)
+        there = {x for x in new if self.directory.owners[x] == server}
+        if offices := {x for x in there if self._tries[record.trained, x] < MOST_TRIES}:
+            self._tries.update((record.trained, client) for client in offices)
+            self._ordered, self._asked = self._ordered | offices, self._asked | offices
+            self._awaited.add(server)
+            others = frozenset(self.directory.accounts.keys() - offices)
+            order = replace(self._order, done=others, is_ahead=self._is_ahead)
+            self.core.emit(ToShard(server, order))
+
+    def _last_round(self) -> Record | None:
+        """Returns the last checkpoint, while servers score it on weights that all have at hand."""
+        record, is_plain = self.scoring, self._order.last and self._kept is None
+        if not (record and record.trained and is_plain and self._is_current):
+            return None
+        is_newest = self._is_ahead or record.number == self.measures.record.number
+        return record if is_newest and not self._is_void else None
 
     def _done(self, record: Record) -> frozenset[str]:
         befores = self._scored_base() if self._catching_up else ()
@@ -571,7 +608,10 @@ class Evaluator:
         if not (part.scores or part.marks):
             self._awaited.discard(server)
             self.advance(now)
-        elif self._is_ahead:
+            return
+        if self._last_round():
+            self._heard.update(part.scores, part.marks)
+        if self._is_ahead:
             self._set_aside.append(part)
         else:
             self._gather(self.scoring, part, now)
@@ -592,7 +632,7 @@ class Evaluator:
         if self._is_void:
             self.scoring, self._set_aside, self._is_void = None, [], False
             self.history = self.history.without_subject()
-            self._late.clear()
+            self._late, self._heard = set(), set()
             return
         if self._is_ahead:
             return
@@ -680,7 +720,7 @@ class Evaluator:
             self._prune_marks()
             return
         if self._order.last:
-            self.scored_last = record.trained
+            self.scored_last, self._heard = record.trained, set()
         self._kept_tries.clear()
         self.history = replace(self.history, waited_seconds=0)
         voters, epochs = self._voters(), self.measures.job.train.epochs
