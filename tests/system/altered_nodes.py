@@ -371,12 +371,12 @@ def with_shifted_labels(words):
 
 def with_unrounded_checkpoints(words):
     """Offices get the shared block as its coded change leaves it, but another one is saved."""
-    real_copy = Member._copy_state
+    real_copy = Member._with_moments
 
     def copy_state(self, *given):
-        shared = self._shared.result()
+        shared, copied = self._shared.result(), real_copy(self, *given)
         unrounded = shared._learnt.put(shared.held, shared.replica.weights)
-        return dataclasses.replace(real_copy(self, *given), client=unrounded)
+        return dataclasses.replace(copied, blocks=copied.blocks | {"client": unrounded})
 
-    Member._copy_state = copy_state
+    Member._with_moments = copy_state
     return main(words)
