@@ -506,7 +506,6 @@ Each awaits its independent check. A death no longer begins a scoring, so the te
 | test_protocol_scenarios: the first and the last of those three | They look at a later generation's start too, since one that only drains for a join begins no scoring |
 | test_handover: `..._all_offices_away` | It asked for an unscored model to be handed over. It now wants it withheld, and handed over once the offices have scored the stopped job. `test_offices_score_a_job_that_stopped_while_all_were_away` shows that on real nodes |
 | test_poor_links: `..._a_stop_ends_soon...` | It passes: the job stops, and the poor office scores afterwards |
-| `simulator/tier`: a drain's limit | Stricter: arriving offices no longer excuse it |
 | test_slow_scorers: `test_no_save_waits_long...`; test_verdicts: `..._scored_again_before_a_reread_is_saved` | No save waits for a scoring now. So a poor link is always heard, and the reread's checkpoint follows the order to score at once. `test_no_save_waits_for_the_scoring_of_a_resumed_jobs_start` has the rest |
 | test_spreading: `test_moves_shorten...` | Replaced by `test_no_free_server_takes_on_more...`, since only servers that have finished now take offices. The scenes are the same |
 | test_ruin_in_turns | It reads the time of the next scoring under its new name |

@@ -43,6 +43,7 @@ def simulate_mixed(seed: int) -> Result:
     arrivals = ARRIVALS if rng.random() < 0.2 else ()
     scenario = replace(scenario, faults=(*scenario.faults, *arrivals))
     world = OfficeHours(scenario) if has_hours else World(scenario)
+    world.tier.arrivals_until = max((each.at + each.seconds for each in arrivals), default=0)
     for _ in range(rng.choice([0, 2, 6])):
         _hit_in(world, PHASES[rng.choice([*PHASES, "round"])], _fault(rng, IN_A_PHASE, 2))
     result = World.run(world)  # a model may be withheld here, since servers die

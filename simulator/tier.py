@@ -48,6 +48,7 @@ class Tier:
         self.sites = dict(zip(self.servers, self.scenario.sites, strict=False))
         self.job = self.scenario.job  # as the registry has it
         self.rollbacks = 0
+        self.arrivals_until = 0.0  # so long, offices may keep a stop's scoring short of a majority
         self.offered: dict[tuple[str, int], Checkpoint] = {}  # by survivor and version
         self.roster = frozenset(office.name for office in self.scenario.offices)
         self.final: Status | None = None
@@ -222,7 +223,8 @@ class Tier:
             able = len(free) >= min(COPIES, len(self.servers)) and generation.name in sound
             able &= len({self.sites.get(x) for x in free}) >= min(2, len({*self.sites.values()}))
             leader = generation.host.rules.leader
-            if leader is None or not _is_draining(leader):
+            is_excused = now < self.arrivals_until and leader and leader.evaluator.scoring
+            if leader is None or is_excused or not _is_draining(leader):
                 self._admitting_at = now
             if able and generation.saving_since is not None:
                 self._require_within(LONGEST_SAVE_SECONDS, "a save", generation.saving_since)

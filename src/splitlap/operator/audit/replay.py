@@ -93,7 +93,8 @@ class Replay:
                     kept = Ledger(*stated.get(client, (Ranges(), Ranges())))
                     self._compare(client, checkpoint.number, kept, ledgers[client])
                     ledgers[client] = kept
-                    folded[client] |= kept.client
+                    if checkpoint.merges is not None:  # or its own folds are yet to be read
+                        folded[client] |= kept.client
             self._check_lives(checkpoint, ledgers)
             previous = checkpoint.number
             yield checkpoint
