@@ -60,7 +60,10 @@ def time_checkpoint(tier: WholeServers) -> None:
     began = tier.first("cut")["time"]
     steps = [x for x in tier.events("step") if x["side"] == "server" and x["number"]]
     parts = {x: median(step.get(f"{x}_seconds", 0) for step in steps) for x in ("reduce", "gather")}
+    span = commit["time"] - steps[0]["time"]
+    trips = sum(x["time"] < commit["time"] for x in tier.events("apply", steps[0]["time"]))
     print(
+        f"{trips / span:.1f} trips/s;",
         f"step {median(map(step_seconds, steps)):.2f} s (reduce {parts['reduce']:.2f}, gather "
         f"{parts['gather']:.2f}); checkpoint {commit['time'] - began:.1f} s (gathered "
         f"{tier.events('copy')[-1]['time'] - began:.1f})",

@@ -115,7 +115,7 @@ def copy_in_turn(tensors: Iterable[Tensor], into: NDArray[np.uint8]) -> None:
 
 
 def _pieces(tensor: Tensor) -> list[NDArray[np.uint8]]:
-    data = np.ascontiguousarray(tensor.numpy(force=True)).reshape(-1).view(np.uint8)
+    data = np.ascontiguousarray(tensor.cpu().numpy()).reshape(-1).view(np.uint8)
     return [data[start : start + _PIECE_BYTES] for start in range(0, len(data), _PIECE_BYTES)]
 
 
