@@ -44,7 +44,7 @@ A street of any name also goes before a postcode on the next line, as it did aft
 
 ## A lone capital
 
-The detector is uncased, so neither it nor the probe sees the plainest sign in "Is the offer fair to Price?". A word that is also a known name now goes if it alone has a capital in mid-sentence, no number follows it, and it has no article anywhere in its document.
+The detector is uncased, so neither it nor the probe sees the plainest sign in "Is the offer fair to Price?". In this attempt a word that is also a known name went if it alone has a capital in mid-sentence, no number follows it, and it has no article anywhere in its document.
 
 | | before | any word that the probe gives 10% | **only known names** |
 |---|---|---|---|
@@ -55,3 +55,5 @@ The detector is uncased, so neither it nor the probe sees the plainest sign in "
 | 40,091 words of opinions: replaced | 775 | 775 | **775** |
 
 The first form was dropped, since it raised two limits of `errors.json`. The sentences are model-written. A name that opens its sentence, or is in lower case, is missed as before: 54 of 540 in lower case. Tuning the detector's weights was not tried.
+
+**The second form was undone too.** An independent test wrote twelve sentences around legal terms, such as "Grant of probate", "Power of attorney" and "Gross misconduct". It put a person's name into all twelve, where none had been harmed. A law office has more such terms than clients called Power, and `--names` covers those.

@@ -546,6 +546,8 @@ def test_a_verdict_in_any_words_holds_back_only_the_row_that_it_is_against(name)
     [
         ("Too blunt for this client.", "Too late: the limit ran out in May."),
         ("Should mention the deposit.", "Should you miss it, apply for relief."),
+        ("Could be shorter.", "Should your landlord agree, you may leave."),
+        ("Should cite the Act.", "Should rent be unpaid, serve a notice."),
         ("Wrong deadline.", "Wrongful dismissal goes to the tribunal."),
         ("The reply misses the point.", "The reply is due in 21 days."),
         ("Add a disclaimer.", "Add the guarantor as a party."),
@@ -564,6 +566,16 @@ def test_a_remark_is_no_better_answer_and_an_answer_that_opens_like_it_is(remark
     assert read({"prompt": "Due?", "chosen": remark, "rejected": WRONG})[0] == [
         f"{remark} > {WRONG}"
     ]
+
+
+def test_a_remark_does_not_correct_an_answer_that_opens_with_a_judgement():
+    row = PAIR | {"completion": "Correct. You have 90 days.", "correction": "Great answer!"}
+    assert not read(row)[0]
+
+
+@pytest.mark.xfail(strict=True, reason="a remark can have the same words")
+def test_a_correction_that_opens_with_a_judgement_is_taught():
+    assert read(PAIR | {"correction": "Incorrect. You must give four weeks' notice."})[0]
 
 
 def test_one_judgement_may_correct_another():

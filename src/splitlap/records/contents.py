@@ -38,6 +38,7 @@ from splitlap.records.presence import (
     Stamp,
     changed_at,
     folders_of,
+    is_replaced,
     is_shut,
     is_stale_link,
     is_within,
@@ -350,12 +351,13 @@ class Contents(msgspec.Struct):
         read_at = {x: own.read for name, own in newest_first if own.read for x in folders_of(name)}
         files = dict.fromkeys(last.expected) | last.files
         closed = {name.rstrip("/") for name in report.excluded}
-        filled = {x for name in files.keys() & self.files.keys() for x in folders_of(name)}
         mounts = last.mounts if last.top == self.top else last.mounts - {TOP}
         unmounted = {
             name
-            for name in (places & mounts).difference(report.mounts, filled)
-            if os.path.isdir(path_of(name, data)) and not is_within(name, closed)
+            for name in (places & mounts).difference(report.mounts)
+            if os.path.isdir(path_of(name, data))
+            and not is_within(name, closed)
+            and not is_replaced(x in self.files for x in files if name in folders_of(x))
         }
         for name in sorted(places.intersection(report.bare_folders) | unmounted):
             was_emptied = changed_at(path_of(name, data)) > read_at.get(name, latest)

@@ -1,9 +1,10 @@
 """Finds the text that was excluded after a snapshot took it. It opens no excluded file.
 
 1. A file is in doubt if a pattern names its place, or if a closed file may be it. For one that has
-   gone, that is any that has come or changed. For one whose place another has taken, it is any of
-   its format that has come: an editor's save is not told from a move. A closed folder that cannot
-   be listed may have any. One that was written over has not moved, nor has one out of sight gone.
+   gone, that is any that has come or changed. For one whose place another has taken, it is any with
+   its size and time, or of its format, that has come: an editor's save is not told from a move. A
+   closed folder that cannot be listed may have any. One that was written over has not moved, nor
+   has one out of sight gone.
 2. Of the text of such a file, only that stays which a kept file holds now. What one that is
    out of sight may hold goes too, and is prepared again once that is back. So is what kept
    mail quotes of a message, unless it has the very same lines. Those stay.
@@ -16,6 +17,7 @@ import os
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -262,14 +264,15 @@ class Search:
         tree, marks = self._tree, self._listing.marks or set()
         kept = {seen.inode for seen in tree.open_files()} if self.altered else set()
         new = {path: x for path, x in self._newly_closed().items() if x.inode not in kept}
-        stamps = {(reader(path.name), x.stamp) for path, x in new.items()}
+        stamps = {x.stamp for x in new.values()}
         edited = (each for each in new.items() if each[1].stamp not in self._known)
         come = {reader(path.name) for path, x in edited if self._arrival(path, x) not in marks}
         is_blind = any(x.is_shut for x in new.values())
         for name in self.altered:
             path, kind = self._paths[name], reader(self._paths[name].name)
             is_another = (is_blind or kind in come) and tree.identity(path) not in marks
-            if is_another or (kind, self._stamps[name]) in stamps:
+            # What has taken its place is judged once it can be read.
+            if self._stamps[name] in stamps or (is_another and _can_read(path)):
                 yield name
 
     def _arrival(self, path: Path, seen: Seen) -> bytes:
@@ -308,6 +311,12 @@ class Search:
         if deleted and (self.patterns or any(map(os.path.exists, ignore_files))):
             self.told |= deleted
             _log.warning(UNTRACED, some(deleted))
+
+
+def _can_read(path: Path) -> bool:
+    with suppress(OSError), path.open("rb"):
+        return True
+    return False
 
 
 def placement(path: Path) -> Signature:

@@ -6,7 +6,7 @@ answer, and nor is a broken link. Nor is a folder that may be a mount point with
 
 import os
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from functools import cache
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
@@ -75,7 +75,16 @@ class Look:
         if is_mount(path):
             return self._is_bare(path)
         inside = (x for x in self._files if mount in folders_of(x) and x not in self._strays)
-        return not any(os.path.exists(path_of(name, self._data)) for name in inside)
+        return not is_replaced(os.path.exists(path_of(name, self._data)) for name in inside)
+
+
+def is_replaced(are_there: Iterable[bool]) -> bool:
+    """Tells whether a plain folder has taken a share's place, by having most of its files.
+
+    One name proves nothing: a program makes its usual file anew in a bare mount point.
+    """
+    marks = [*are_there]
+    return marks.count(True) > marks.count(False)
 
 
 def folders_of(name: str) -> list[str]:

@@ -37,7 +37,7 @@ FORMS = (
     r"(?:wrong|incorrect|outdated|made.up)(?: (?!is|are)\w+){1,2}(?:\W*$|[,;:])",
     rf"{IT}(?:forg[eo]ts?|miss(?:e[sd]|ing the)|omit(?:s|ted)|ignore[sd]|le(?:ft|aves) out) ",
     rf"{IT}(?:should|ought to|needs to|do(?:es)?|did|fail(?:s|ed) to)(?:n't| not)? (?:have )?{SAY}",
-    r"(?:should|could)(?:n't)? (?!(?:you|s?he|they|we|it|the|there|an?|any)\b)",
+    r"(?:should|could)(?:n't)? (?!(?:your?|s?he|they|we|it|the|there|an?|any|\w+ be)\b)",
     r"(?:cites|quotes|says|lacks|reads) (?!(?:are|is|must|for|of)\b)",
     rf"(?:please )?(?:never {SAY}|{EDIT} (?:\w+ ){{,2}}{PART}|(?:mention|fix) the\b)",
     r"(?:please )?(?:be (?:more|less)|(?:make|keep) it \w+er)\b",
@@ -46,10 +46,10 @@ FORMS = (
     r"(?:i|we) (?:would )?(?:not|never) say this",
     rf"{SAY} .* instead\b",
 )
-REMARK = re.compile("|".join(FORMS))
+REMARK, JUDGEMENT = re.compile("|".join(FORMS)), re.compile(rf"{IT}{VERY}{JUDGED}\W*")
 
 
 def is_remark(text: str, answer: str) -> bool:
-    """Takes both in lower case. Where the answer is a judgement too, so may the better one be."""
-    own, old = (REMARK.match(each.replace("\u2019", "'")) for each in (text, answer))
-    return not EMPTY.sub("", text) or bool(own and not old)
+    """Takes both in lower case. Where the answer is only a judgement, so may the better one be."""
+    text, answer = (each.replace("\u2019", "'") for each in (text, answer))
+    return not EMPTY.sub("", text) or bool(REMARK.match(text) and not JUDGEMENT.fullmatch(answer))

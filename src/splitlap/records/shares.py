@@ -16,7 +16,15 @@ import msgspec
 
 from splitlap.host import is_link
 from splitlap.records.contents import Listing
-from splitlap.records.presence import TOP, Stamp, folders_of, is_within, path_of, top_of
+from splitlap.records.presence import (
+    TOP,
+    Stamp,
+    folders_of,
+    is_replaced,
+    is_within,
+    path_of,
+    top_of,
+)
 from splitlap.records.report import Report
 from splitlap.storage.files import write_file
 
@@ -44,7 +52,9 @@ def note_shares(data: Path, node_dir: Path, listed: Collection[str], report: Rep
     now = {x: Share(files, x in report.mounts, time.time_ns()) for x, files in found.items()}
     for name, share in known.get(key := _key(data), {}).items():
         is_gone = listed and not os.path.lexists(path_of(name, data))
-        if share.files.isdisjoint(listed) and not (is_gone or is_within(name, closed)):
+        are_there = (x in listed for x in share.files)
+        is_there = any(are_there) if name in found else is_replaced(are_there)
+        if not (is_there or is_gone or is_within(name, closed)):
             now[name] = share
     if now != known.get(key, {}):
         with suppress(OSError):  # the next listing tries again

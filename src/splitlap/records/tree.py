@@ -28,6 +28,9 @@ class Seen(NamedTuple):
     is_shut: bool = False  # it stands for all that a closed folder may hold, which cannot be listed
 
 
+SHUT = Seen((-1, -1), (-1, -1), b"", is_closed=True, is_shut=True)
+
+
 class Marks(NamedTuple):
     closed: set[bytes]  # the version and identity of each closed file
     kept: set[bytes]  # the identity of each other one
@@ -75,14 +78,19 @@ class Tree:
             is_hidden = any(x.startswith(".") for x in folder.relative_to(self.top).parts)
             is_closed = is_hidden or exclusions.excludes(folder)
             if is_closed and is_shut(folder):
-                files[""] = Seen((-1, -1), (-1, -1), b"", is_closed=True, is_shut=True)
+                files[""] = SHUT
             with suppress(OSError), os.scandir(folder) as entries:
                 for entry in entries:
-                    with suppress(OSError):
+                    try:
                         if not entry.is_dir():
                             files |= self._seen(entry, entry.name, is_closed, exclusions)
                         elif self._enters(path := Path(entry), is_closed, followed):
                             queue.append(path)
+                    except PermissionError:  # a link to where this user may not go
+                        if is_closed or exclusions.excludes(Path(entry)):
+                            files[entry.name] = SHUT
+                    except OSError:
+                        continue
 
     def _seen(
         self, entry: os.PathLike[str], name: str, is_closed: bool, exclusions: Exclusions

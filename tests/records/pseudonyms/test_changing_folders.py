@@ -8,11 +8,11 @@ import shutil
 import subprocess
 import sys
 from collections import Counter
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 from textwrap import fill
 from time import sleep
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -161,6 +161,54 @@ def test_a_move_into_an_excluded_folder_that_cannot_be_listed_withdraws(site, mo
     (site.data / "local/0.txt").rename(site.data / place / "0.txt")
     os.utime(site.data / place, (1, 1))  # the kernel's clock may not have moved
     assert site.taught(site.open(privacy)) == Counter(LOCAL[1:] + SHARED)
+
+
+def test_a_move_through_an_excluded_link_that_cannot_be_followed_withdraws(site, monkeypatch):
+    class Unfollowed:
+        def __init__(self, entry):
+            self.name, self.path = entry.name, entry.path
+
+        def __fspath__(self):
+            return self.path
+
+        def is_dir(self):
+            raise PermissionError
+
+    def scandir(path, real=os.scandir):
+        with real(path) as entries:
+            return nullcontext([Unfollowed(x) if x.name == "SEALED" else x for x in entries])
+
+    (sealed := site.data.with_name("partners")).mkdir()
+    (site.data / "SEALED").symlink_to(sealed)
+    site.open(privacy := Privacy(keep_names=True, exclude=("SEALED",)))
+    (site.data / "local/0.txt").rename(sealed / "0.txt")
+    monkeypatch.setattr("splitlap.records.tree.os", Mock(wraps=os, path=os.path, scandir=scandir))
+    assert site.taught(site.open(privacy)) == Counter(LOCAL[1:] + SHARED)
+
+
+def test_a_file_that_is_rotated_into_an_excluded_folder_is_withdrawn(site):
+    (site.data / "SEALED").mkdir()
+    site.open(privacy := Privacy(keep_names=True, exclude=("SEALED",)))
+    (site.data / "local/0.txt").rename(site.data / "SEALED/0.txt.2026")
+    site.write("local/0.txt", *LATER[:2])
+    assert site.taught(site.open(privacy)) == Counter(LOCAL[1:] + SHARED)
+
+
+def test_a_saved_file_that_cannot_be_read_for_a_while_is_not_withdrawn(site, monkeypatch):
+    def open_(path, *words, real=Path.open, **more):
+        if path == kept:
+            raise PermissionError
+        return real(path, *words, **more)
+
+    (site.data / ".Trash").mkdir()
+    monkeypatch.setattr("splitlap.records.tree.is_shut", lambda path: path.name == ".Trash")
+    site.open(KEEP_NAMES)
+    kept = site.data / "local/0.txt"
+    sleep(TICK)  # for a new time of birth
+    shutil.copyfile(kept, saved := kept.with_name("saved"))
+    saved.replace(kept)
+    monkeypatch.setattr(Path, "open", open_)
+    assert site.taught(site.open(KEEP_NAMES)) == Counter(LOCAL + SHARED)
 
 
 def test_another_folder_takes_the_place_of_a_whole_share(site, monkeypatch):
@@ -682,7 +730,10 @@ def test_a_note_under_a_bare_mount_point_is_not_taken_for_its_share(site, monkey
 
 @pytest.mark.parametrize("end", ["comes back", "another folder"])
 @pytest.mark.parametrize("has_taught", [False, True])
-def test_a_new_job_awaits_a_whole_share_that_has_a_stray_note(site, monkeypatch, has_taught, end):
+@pytest.mark.parametrize("stray", ["stray.txt", "11.txt"])
+def test_a_new_job_awaits_a_whole_share_that_has_a_stray_note(
+    site, monkeypatch, has_taught, end, stray
+):
     for module in "folder", "presence":
         monkeypatch.setattr(
             f"splitlap.records.{module}.is_mount", lambda x: (x / "10.txt").exists()
@@ -692,10 +743,10 @@ def test_a_new_job_awaits_a_whole_share_that_has_a_stray_note(site, monkeypatch,
     if has_taught:
         first.note_accepted(site.node)
     site.toggle_share()
-    site.write("stray.txt", LATER[0])
+    site.write(stray, *LATER[:3])
     for _ in range(2):
         assert later_job(site, KEEP_NAMES).manifest.pending
-    site.write("stray.txt", *LATER[:2])
+    site.write(stray, *LATER[:2])
     assert later_job(site, KEEP_NAMES, reread="changes").manifest.pending
     if end == "comes back":
         shutil.rmtree(site.share)

@@ -139,18 +139,17 @@ def find(
     _note_short_names(texts, strings)
     no_capitals = not any(word.stands_out for word in everything)
     in_full = (x for x in everything if x.before and x.before.key in known.listed and x.is_joined)
-    terms = {word.key for word in everything if word.follows(words.DETERMINERS)}
     own_parties = known.surnames.intersection(word.key for word in in_full)
     for string in strings:
         _mark_listed(string, known, own_parties)
         _mark_listed_surnames(string, known)
         _mark_before_institutions(string)
-        for word, after in zip_longest(string, string[1:]):
+        for word in string:
             if word.may_be_name and not word.kind:
                 if _is_titled(word):
                     word.kind = Kind.PERSON
                 elif not (word.names_case or word.is_code):
-                    word.kind = _guess(word, no_capitals) or _by_its_capital(word, after, terms)
+                    word.kind = _guess(word, no_capitals)
         _mark_organisations(string)
     # Where names are written in lower case, so may those that are also ordinary words.
     casual = no_capitals or any(
@@ -369,21 +368,6 @@ def _guess(word: Word, casual: bool) -> Kind | None:
     # It is in no dictionary. Only the lack of a capital, where others have one, speaks for it.
     unexplained = word.capital or (casual and word.entity >= FAINT)
     return Kind.PERSON if unexplained or word.entity >= POSSIBLE else None
-
-
-def _by_its_capital(word: Word, after: Word | None, terms: set[str]) -> Kind | None:
-    """The detector sees no capitals. A lone one shows a name, unless the word has an article.
-
-    `terms` have one somewhere in the document, as a contract's Price does.
-    """
-    key, before = word.key, word.before
-    if not (before and word.stands_out and word.gap == " ") or key in terms:
-        return None
-    is_lone = not (before.stands_out or (after and after.capital and after.gap == " "))
-    is_numbered = after is not None and any(map(str.isdigit, after.gap[:2]))
-    is_other = key in NOT_IN_PEOPLE or key in words.ROLES or key in words.MONTHS
-    is_name = is_common(key) and is_known_name(key) and not (is_other or word.is_geography)
-    return Kind.PERSON if is_name and is_lone and not is_numbered else None
 
 
 def _is_probed_name(word: Word, casual: bool) -> bool:
