@@ -74,7 +74,11 @@ class StandIns:
         usable = {office: anchors for office, anchors in usable.items() if anchors}
         self._plan_targets(usable, newly_idle)
         self._draws = [x for x in self._draws if x.office in usable and self._is_in_time(x.version)]
-        for office, weight in self._choose({x: close.held[x] for x in usable}, close):
+        chosen = self._choose({x: close.held[x] for x in usable}, close)
+        is_behind = any(isinstance(each, AnchorPass) for each in self._running)
+        if is_behind and pipeline.spares_cores and pipeline.loans.is_slow:
+            return  # that one joins this version, which would wait for a second beside it
+        for office, weight in chosen:
             anchor = self._pick(usable[office])
             self._draws.append(Draw(office, anchor, weight, pipeline.version))
             self._targets_earned += bool(anchor.target)
@@ -158,8 +162,12 @@ class StandIns:
         # A learnt answer's target is nearly its label, so a heavy one could be read from a merge.
         return min(1, task.weight) if task.anchor.is_chat else task.weight
 
-    def _is_in_time(self, version: int) -> bool:
-        return ledger.is_fresh(version, self.pipeline.version, self.pipeline.anchors_lag)
+    def _is_in_time(self, version: int, lag: int | None = None) -> bool:
+        """A round's anchor begins within the trips' `lag`, and may end a version later."""
+        pipeline = self.pipeline
+        return ledger.is_fresh(
+            version, pipeline.version, pipeline.anchors_lag if lag is None else lag
+        )
 
     def _is_kept(self, office: str, anchor: Anchor) -> bool:
         sample = self.anchors.kept.samples.get(office)
@@ -206,7 +214,7 @@ class StandIns:
         for at, draw in enumerate(self._draws):
             if task := self._target_pass(draw.office, draw.anchor):
                 return task
-            if draw.anchor.target and ledger.is_fresh(version, pipeline.version, pipeline.max_lag):
+            if draw.anchor.target and self._is_in_time(version, pipeline.max_lag):
                 del self._draws[at]
                 firm = draw.anchor.vouched if draw.office in self._learnt else b""
                 return AnchorPass(draw.office, draw.anchor, version, draw.weight, firm)
