@@ -24,3 +24,5 @@ It was narrowed after a reading for sound answers that it would cost: "Great que
 **Tests.** In `test_rated_chats.py`: `test_a_remark_is_no_better_answer_and_an_answer_that_opens_like_it_is` and `test_a_verdict_in_any_words_holds_back_only_the_row_that_it_is_against`.
 
 **Cost.** A few sound corrections are held back and named, until they are given as `chosen` and `rejected`. So is a chat whose `Disputed: Yes` is a fact of its matter.
+
+**The independent test of this fix** wrote seven sound corrections that open like remarks, and all were held back. One was a slip in a pattern, and six still are. It also showed that any remark won over an answer that opened with "Correct.", which is mended: only an answer that is nothing but a judgement is exempt. "Good job", "Reviewed" and "Needs work" are still taught as better answers.
