@@ -27,7 +27,7 @@ from splitlap.records.fixed_text import (
     other_batch,
 )
 from splitlap.records.held_out import choice_in, may_split_otherwise, older_choices
-from splitlap.records.packing import Indices
+from splitlap.records.packing import FEWEST_MICRO_BATCHES, Indices
 from splitlap.records.reading import FIRST_PART, Size
 from splitlap.records.rest import Rest
 from splitlap.records.snapshot import Options, find_names_ahead, open_snapshot

@@ -47,9 +47,14 @@ from splitlap.protocol.leader.round_crew import batch_of_round
 from splitlap.protocol.rounds import FACT_PASSES, SHORT_LESSON
 from splitlap.protocol.status import Stage
 from splitlap.protocol.waits import BUSY_SERVERS, IDLE_OFFICE, tier_bottleneck
-from splitlap.records.dataset import DEFAULT_CLIENTS, Options, inherit_all, open_snapshot
+from splitlap.records.dataset import (
+    DEFAULT_CLIENTS,
+    FEWEST_MICRO_BATCHES,
+    Options,
+    inherit_all,
+    open_snapshot,
+)
 from splitlap.records.documents import KEEP_NAMES, NO_NEW_TEXT
-from splitlap.records.packing import FEWEST_MICRO_BATCHES
 from splitlap.server.gathering import gathered_facts
 from splitlap.server.gpu import require_gpu
 from splitlap.server.model_check import checked_with_start
