@@ -288,3 +288,15 @@ async def test_a_closed_connection_is_freed_without_the_collector():
         await until(lambda: not any(part() for part in parts))
     finally:
         gc.enable()
+
+
+@on_both_loops
+async def test_a_reader_that_has_emptied_a_full_inbox_hears_the_goodbye(monkeypatch):
+    monkeypatch.setattr("splitlap.wire.channel.INBOX_BYTES", 0)
+    async with pair(silence=300) as (near, far):
+        near.send(Note(b"the last"))
+        await until(lambda: far._inbox)
+        assert await far.receive(NOTE) == Note(b"the last")
+        assert far._stream.transport.is_reading()
+        await near.finish()
+        assert "finished" in (await far.ended).reason

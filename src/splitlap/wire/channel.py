@@ -371,6 +371,8 @@ class Channel:
             self._add_piece(frame)
             if frame.fin:
                 pieces, self._pieces, self._piece_bytes = self._pieces, [], 0
+                if not self._inbox:  # its reader may now only wait for the connection's end
+                    self._resume_reading()
                 return pieces[0] if len(pieces) == 1 else b"".join(pieces)
         self._resume_reading()
         return None
