@@ -13,3 +13,5 @@
 **Tests.** `tests/protocol/test_phases.py`, `tests/operator/test_scores_after_a_stop.py`, and `test_a_stop_ends_soon_after_its_work_is_saved`.
 
 **Cost.** A `fetch` just after a slow stop is asked to try again. An abandoned trip's office connects anew, and its halves that no merge had are replayed.
+
+**A bug of this fix.** The independent test of the core switched everything off for the night once the job had stopped. In the morning the model was handed over on its quickest office's score, though the other two had every answer wrong. A stopped job now keeps the length of its list, and waits until most of that many have scored. After a restart it waits 60 s for the rest. `test_a_stopped_job_is_not_judged_by_its_quickest_office_once_the_rest_are_off` shows it.

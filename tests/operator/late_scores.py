@@ -9,6 +9,10 @@ from splitlap.protocol.leader import core, evaluator
 from splitlap.server.tier import Tier
 
 
+def server(words):
+    return main(words)
+
+
 def impatient_server(words):
     core.STOP_SECONDS = 0
     return main(words)

@@ -32,8 +32,9 @@ def kill(cluster, *names):
         cluster.nodes[name].exit_code.result()
 
 
-def stopped_before_its_scores(cluster):
-    (cluster.folder / "c.hold").touch()
+def stopped_before_its_scores(cluster, slow="c"):
+    for name in slow:
+        (cluster.folder / f"{name}.hold").touch()
     cluster.run("stop cluster")
     status = cluster.status_once(lambda x: x.ending)
     assert (status.ending, status.scoring, status.is_doubted) == ("stopped", "under way", True)
@@ -67,6 +68,18 @@ def test_export_waits_for_the_score_of_a_slow_office(training, leader_dies, capl
     assert history.marks[status.checkpoint]["c"].recital and not status.rollbacks
 
 
+def test_a_stopped_job_is_not_judged_by_its_quickest_office_once_the_rest_are_off(training):
+    stopped = stopped_before_its_scores(training, slow="bc")
+    while "a" not in last_commit(training.cluster).verdict.history.gathered.scores:
+        time.sleep(0.1)
+    kill(training, "b", "c")
+    status = training.status_once(lambda x: x.scoring != "under way")
+    assert (status.scoring, status.is_doubted) == ("awaits offices", True)
+    assert main(["export", "cluster", "--out", "tuned"])
+    training.start("b", more=["--keep-names"])
+    assert "have not checked it: c." in require_handed_over(training, stopped).notice
+
+
 def test_a_resume_before_the_scores_are_in_trains_on_and_undoes_nothing(training):
     stopped = stopped_before_its_scores(training)
     training.run("resume cluster")
@@ -75,6 +88,7 @@ def test_a_resume_before_the_scores_are_in_trains_on_and_undoes_nothing(training
     assert (status.rollbacks, status.salvages) == (0, 0)
 
 
+@pytest.mark.parametrize("training", ["server"], indirect=True)
 def test_offices_score_a_job_that_stopped_while_all_were_away(training):
     training.status_once(lambda x: x.losses[-1].checkpoint < x.checkpoint)
     kill(training, *OFFICES)

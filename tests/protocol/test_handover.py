@@ -191,10 +191,11 @@ def test_a_sound_model_is_handed_over_though_its_job_stops_with_all_offices_away
     assert apply(State(done, job), CallForScores()) == done
 
 
+@pytest.mark.parametrize("scoring", ["awaits offices", "under way"])
 @pytest.mark.parametrize("here", ["a", "ab"])
-def test_a_stopped_job_is_not_judged_by_the_first_office_that_returns(here):
+def test_a_stopped_job_is_not_judged_by_the_first_office_that_returns(here, scoring):
     leader = leader_with(stopped_with_all_offices_away()[0].verdict.history, 2, "abc")
-    leader.note_stopped("awaits offices")
+    leader.note_stopped(scoring)
     leader.directory.owners, leader.directory.scorers = at("server", here), set(here)
     leader.poll(1000)
     assert bool(leader.evaluator.scoring) == (here == "ab") and not leader.finished

@@ -65,6 +65,7 @@ class History(CheckBook, frozen=True):
     lows: Scores = field(default_factory=dict)  # each one's best score, plus its own rises
     gathered: Gathered = Gathered()
     due_seconds: float = 0  # when the next scoring is, by the job's clock
+    listed: int = 0  # the teachers who were scoring it when the job stopped, if any
     rose_at: Candidate | None = None  # the steps at which a rise began, if it may yet pass
     rose_for: tuple[str, ...] = ()  # the offices that have been there for a score since
     doubted_by: tuple[str, ...] = ()  # the `doubters` at the last ending, until they compare again

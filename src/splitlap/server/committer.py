@@ -26,7 +26,7 @@ from splitlap.protocol.lifecycle.commands import Arrive, Close, End, Open, Save,
 from splitlap.protocol.lifecycle.retention import may_give_up, may_take_back, pinned_by_salvage
 from splitlap.protocol.messages import Message
 from splitlap.protocol.removal import in_ledger
-from splitlap.protocol.status import Ending, Status
+from splitlap.protocol.status import Ending, LateScoring, Status
 from splitlap.server.copies import Copies, Files, without_tensors
 from splitlap.server.engine import Engine
 from splitlap.server.member import Member
@@ -282,8 +282,8 @@ class Committer:
                     self.poller.spawn(self._keep_scores())
                 case HandOn():
                     self.poller.spawn(self._hand_on())
-                case Halt():
-                    self.poller.spawn(self._halt())
+                case Halt(scoring):
+                    self.poller.spawn(self._halt(scoring))
                 case Finish():
                     self.poller.spawn(self._finish(effect, self.leader.measures.roster))
 
@@ -324,10 +324,11 @@ class Committer:
             number = leader.measures.record.number
             await self.watch.apply(Score(leader.history, number, *waits, leader.handover))
 
-    async def _halt(self) -> None:
+    async def _halt(self, scoring: LateScoring) -> None:
         async with self._swapping:
             history, last = self.leader.history, self.leader.measures.record
-            await self.watch.apply(endings.halting(history, last, self._final("stopped"), self.job))
+            final = replace(self._final("stopped"), scoring=scoring)
+            await self.watch.apply(endings.halting(history, last, final, self.job))
 
     async def _hand_on(self) -> None:
         await self._keep_scores()

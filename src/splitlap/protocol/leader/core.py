@@ -326,6 +326,8 @@ class Leader(Core):
 
     def note_stopped(self, scoring: LateScoring) -> None:
         self._late_scoring = scoring
+        if scoring == "under way":  # the servers may have been off for long
+            self._patience = LAST_RETURN_SECONDS
         self.request("stopped")
 
     def lift_stop(self) -> None:
@@ -553,11 +555,18 @@ class Leader(Core):
             self._halt_if_overdue()
 
     def _halt_if_overdue(self) -> None:
+        if self._late_scoring and self.evaluator.scoring:
+            self._halt("under way")
         is_overdue = self.now - self._asked_at >= STOP_SECONDS and self.measures.record.trained
         if is_overdue and self.is_current and self.open is None and not self._late_scoring:
-            self._late_scoring = "under way"
+            self.evaluator.note_halt()
             self.log("finish", ending="stopped")
-            self.emit(Halt())
+            self._halt("under way")
+
+    def _halt(self, scoring: LateScoring) -> None:
+        if scoring != self._late_scoring:
+            self._late_scoring = scoring
+            self.emit(Halt(scoring))
 
     def _ending(self, request: Exit | None) -> Exit | None:
         """Returns that toward which this generation is going, if it is to take no more work."""
@@ -718,8 +727,6 @@ class Leader(Core):
 
     def _awaits_offices(self) -> bool:
         """Tells whether offices may still return after a restart, to score the last checkpoint."""
-        if self._late_scoring == "awaits offices" and self._request == "stopped":
-            return not self.evaluator.has_most_teachers()
         # A job that is resumed with nothing to do can only be waiting for text that they added.
         is_void = not self._has_results and self.measures.ending() == "complete"
         patience = self._gather_seconds if is_void else self._patience
@@ -935,7 +942,12 @@ class Leader(Core):
                 return  # so that this can be the best, if the rounds do only harm
             ending = self._request or "regroup"
         if ending != "regroup":
-            if self._awaits_offices() or self.evaluator.score_last(record, self.now):
+            if self._awaits_offices():
+                return
+            if self._late_scoring and not self.evaluator.has_most_of_list():
+                self._halt("awaits offices")
+                return
+            if self.evaluator.score_last(record, self.now):
                 return
             if then is Next.WAIT or (
                 ending != "stopped" and self.evaluator.awaits_turn(record, self.now)
@@ -943,8 +955,9 @@ class Leader(Core):
                 if self.evaluator.scoring or not self._request:
                     return
                 ending = self._request
-        if self._late_scoring == "awaits offices" and self.handover.is_unscored:
-            return  # or their next call would begin another generation
+        if self._late_scoring and self.handover.is_unscored:
+            self._halt("awaits offices")  # or their next call would begin another generation
+            return
         if ending == "complete" and self.rounds.lacks_a_pupil:
             ending = "incomplete"
         is_ruin = self.handover.is_ruin and not self.rounds.came_after(self.handover.number)
@@ -971,7 +984,7 @@ class Leader(Core):
         model, start = last.handover(history, ending == "diverged"), last.number
         if ending != "regroup":
             history, model = history.handing_over(model.number, last.candidate), model.at_ending()
-            history = replace(history.without_subject(), due_seconds=0)
+            history = replace(history.without_subject(), due_seconds=0, listed=0)
         if ending not in ("regroup", "stopped"):
             history = replace(history, ended_at=last.steps)
         if ending == "diverged":

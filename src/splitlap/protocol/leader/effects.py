@@ -7,7 +7,7 @@ from splitlap.protocol.effects import Effect
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
-from splitlap.protocol.status import Ending
+from splitlap.protocol.status import Ending, LateScoring
 
 
 @dataclass(slots=True)
@@ -39,6 +39,8 @@ class HandOn(Effect):
 @dataclass(slots=True)
 class Halt(Effect):
     """Call the job stopped, and withhold its model. The generation goes on until it has scores."""
+
+    scoring: LateScoring
 
 
 @dataclass(slots=True)

@@ -349,7 +349,11 @@ class Evaluator:
     def _reopen_for_arrivals(self, number: int) -> None:
         """Those who have come since its scoring ended score it too. The others' scores stand."""
         scores = self.history.row(number).scores
-        arrived = self._present() - self._late - self._asked - scores.keys()
+        arrived = self._present() - self._asked - scores.keys()
+        if self.is_stopping:  # nothing else would check their chats for recital
+            chatting = self.listed & self.history.checks.keys()
+            arrived |= chatting - self._ordered - self.history.marks.get(number, {}).keys()
+        arrived -= self._late
         if self.history.batches and any(self._tries[number, x] < MOST_TRIES for x in arrived):
             history = self.history.with_gathered(number, scores)
             self.scored_last, self.history = -1, replace(history, latest_is_open=True)
@@ -468,12 +472,25 @@ class Evaluator:
         can_score = self.history.batches and self._present() and not self._has_retried_base
         return is_unscored and bool(newest.trained and can_score)
 
-    def has_most_teachers(self) -> bool:
-        """Tells whether most of those who taught the newest checkpoint are here, or were asked."""
+    def note_halt(self) -> None:
+        self.history = replace(self.history, listed=len(self._teachers_at_hand()))
+
+    def has_most_of_list(self) -> bool:
+        """Tells whether enough have scored a stopped job, or are here to.
+
+        Those who were at it may be switched off, since all is saved. The quickest are no sample.
+        """
+        teachers = len(self._teachers())
+        listed = min(teachers, self.history.listed or teachers)
+        return not listed or 2 * len(self._teachers_at_hand()) > listed
+
+    def _teachers(self) -> set[str]:
+        return {x for x in self.measures.roster if self.measures.record.candidate.steps.get(x)}
+
+    def _teachers_at_hand(self) -> set[str]:
         record = self.measures.record
-        taught = {x for x in self.measures.roster if record.candidate.steps.get(x)}
-        here = taught & self.directory.owners.keys()
-        return 2 * len(here) > len(taught) or self._order.last
+        unheard = self.history.unchecked(record.candidate) - self._gathered(record).scores.keys()
+        return self._teachers() - (unheard - self.directory.owners.keys())
 
     def owing_nothing(self) -> set[str]:
         """Names those who have scored the newest checkpoint, and all that it is compared with."""
@@ -561,7 +578,7 @@ class Evaluator:
             if not order.latecomers:
                 self._awaited.clear()
         self._asked, self._ordered = self._present() - self._late, self.listed - done
-        self._tries.update((record.trained, client) for client in self._asked)
+        self._tries.update((record.trained, client) for client in self._asked | self._ordered)
         self._kept = None
         for server in filter(self._awaited.__contains__, self.servers):
             self.core.emit(ToShard(server, order))

@@ -8,10 +8,11 @@ from splitlap.job import Job
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.commands import Close, End
-from splitlap.protocol.lifecycle.state import BEING_SCORED, Commit, Reference
+from splitlap.protocol.lifecycle.state import AWAITS_SCORERS, BEING_SCORED, Commit, Reference
 from splitlap.protocol.status import Ending, Status
 
 MOST_DEFECTS = 3
+TOO_FEW = "All work is saved. The model is not handed over, since too few offices have scored it."
 
 
 def without_start(
@@ -68,7 +69,8 @@ def _regrouping(history: History, last: Record) -> Close:
 
 def halting(history: History, last: Record, final: Status, job: Job) -> Close:
     """Stops a job whose scores are yet to come."""
-    final = replace(final, scoring="under way", is_doubted=True, notice=BEING_SCORED)
+    notice = BEING_SCORED if final.scoring == "under way" else f"{TOO_FEW} {AWAITS_SCORERS}"
+    final = replace(final, is_doubted=True, notice=notice)
     close = replace(_regrouping(history, last), is_doubted=True, is_unscored=True)
     return replace(close, end=End(final, job))
 
