@@ -46,6 +46,14 @@ Drafts and anchors' targets wait until the open version has nothing to run there
 
 **Offices were sent the shared block again.** A round leaves it as it is, but each merge had news of its usual size. An office that had missed a few got the whole block before its next trip: 19 MB, by arithmetic. That news is now empty. This was not timed.
 
+**One slow server set every step.** Only a server that was three times too slow lent its passes. With two at 2.8 times, a step took 3.9 s. In a round one now lends from twice the median, and the step takes 2.8.
+
+## On sixteen real servers
+
+One audited run of 4274ce97, before the last of those changes: phi-1_5's shape at rank 128, 150 pupils, and virtual Zen 4 cores on which a whole trip took 1.9 to 5.3 s. **A step of 10.7 whole trips and 4.9 anchors took 5.5 s,** and 6.4 on average. Its exchange took 1.2 s, against 4.1 in the earlier run on quicker machines.
+Half of a step's passes ended within about 2.7 s, and the last after 4 to 6, at a server that changed from step to step.
+Every fifth step lost 2 to 3 s more, as a merge gathered the optimizer's moments for a salvage. Most of those were the main pass's, which every server has. Now only the round's own cross, at a checkpoint too. That was not timed.
+
 ## What each costs in learning
 
 All are single runs in one process, with the layers and the optimizer of `studies/round_steps.py`, from scripts that were not kept. Figures are right answers in a new wording.
@@ -70,11 +78,11 @@ All are single runs in one process, with the layers and the optimizer of `studie
 | design | why |
 |---|---|
 | A lag for the trips | It was the first plan, and the quickest to build: 2.5 s a step [S]. But 345 steps for 100 offices on pythia-14m taught 60% with none, and **21%** with a lag of two. Unshortened steps gave 42%. |
+| Closing a version without its slowest quarter, which then lags by one (`spare=0.3`) | It gains 7% [S], and 15% where passes vary by 30%. But at two seeds on pythia-14m, 60 and 66% became 59 and 49%. Unshortened steps gave 60 and 57%. |
 | A round on one server, or a few | One server would need 6 core-seconds for SOAP, and 11 s for eight trips. |
 | Sixteen ranks | They would save 0.3 s, and taught half as much. |
 | Only the upper layers, whose inputs could be kept | It would halve each pass. Six layers cannot show what it costs a model of 24. |
 | Giving slots to the server that had waited longest | No quicker than by the data plan. |
-| Judging servers' speeds while they are under 60% busy | 6% [S], but an idle server's small passes look slow, and a slow one is left out. |
 
 ## What stands in the way
 
@@ -84,4 +92,4 @@ A lone pass also has about 0.3 s that only one core can do, in the interpreter a
 **Few chats still take a trip each in the main pass.** [That is on purpose:](bugs/small-office-reaches-few-steps.md) an answer is learnt by the steps that reach it. A trip of 64 tokens costs a fifth of a whole one. So 400 offices of 20 chats cost the main job one minute more than tight packing would, and 128 chats each would cost six.
 Packing by the size of the roster would need a new recipe for snapshots, and was not built.
 
-**Shifts that are shorter than a round** still take about four times as long for each trip [S], mostly for six anchors beside two or three trips. And no office has checked the weights that another shift left, so none is seen to teach in vain, and noisy labels use up all rounds.
+**Shifts that are shorter than a round** still take about four times as long for each trip [S], mostly for six anchors beside two or three trips. And no office has checked the weights that another shift left, so none is seen to teach in vain, and noisy labels use up all rounds. `absences.py groups` on two cores, which had been stopped after 1,200 s, ended after 1,140 s and seven rounds, with every office's answer at 100%.

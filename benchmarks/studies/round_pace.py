@@ -7,7 +7,8 @@ in `benchmarks/paced_tier.py`. It times the middle of the first round, and saves
 """
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from random import Random
 from typing import Any, NamedTuple
@@ -22,8 +23,10 @@ from simulator.tier import Tier
 from simulator.world import World
 from splitlap.job import Train
 from splitlap.protocol.leader import round_crew
+from splitlap.protocol.leader.batching import Batching
 from splitlap.protocol.shard.admission import Costs
-from splitlap.protocol.shard.pipeline import Pass
+from splitlap.protocol.shard.pipeline import Pass, Pipeline
+from splitlap.protocol.shard.tallying import Tallying
 from splitlap.protocol.status import ServerLoad
 
 TENSOR_BYTES = 2**19
@@ -42,6 +45,10 @@ class Case:
     straggler: float = 0.0  # if any, the last two servers take so many times as long
     length: float = 1.0  # of a round's trips, as a share of that
     step: float = 0.6  # seconds
+    noise: float = 0.0  # the deviation of the log of a pass's time, as on a shared host
+    # A rule that is not in the product: so many more slots than a batch, whose last passes lag by
+    # a version. It gains up to a fifth, and costs answers: journal/quick-rounds.md.
+    spare: float = 0.0
     max_lag: int = 3  # the job's
     versions: int = 30  # that are timed, after a fifth as many
     seed: int = 0
@@ -79,6 +86,8 @@ class Shared:
 
 
 def paced(case: Case, seconds: Counter[str]) -> type[Member]:
+    noise = Random(case.seed)
+
     class Paced(Member):
         def __init__(self, name: str, *given: Any) -> None:
             super().__init__(name, *given)
@@ -100,6 +109,7 @@ def paced(case: Case, seconds: Counter[str]) -> type[Member]:
                 kind = {"AnchorPass": "anchor", "TargetPass": "target"}.get(type(task).__name__)
                 cost = COSTS[kind := kind or "held out"]
             cost *= self._trip * self.rng.uniform(1 - JITTER, 1 + JITTER)
+            cost *= noise.lognormvariate(-(case.noise**2) / 2, case.noise)
             seconds[kind] += cost
             self._cores.use(cost, lambda: then(*arguments))
 
@@ -114,6 +124,38 @@ def paced(case: Case, seconds: Counter[str]) -> type[Member]:
             self.process.after(1, self._report)
 
     return Paced
+
+
+@contextmanager
+def leaving_stragglers(spare: float) -> Iterator[None]:
+    can_use, send = Pipeline.can_use, Tallying.send
+    grant, is_full = Batching.grant, Batching.is_full
+
+    def may_lag(own: Pipeline, version: int) -> bool:
+        return own.version - version <= 1 if own.spares_cores else can_use(own, version)
+
+    def awaiting(own: Tallying, wanted: int, expiring: int, *given: Any) -> None:
+        pipeline = own.trips.pipeline
+        late = (
+            x for x in pipeline.forwarded if x.has_slot and x.weights_at == pipeline.version - 1
+        )
+        send(own, wanted, expiring + (len([*late]) if pipeline.spares_cores else 0), *given)
+
+    def more(own: Batching, batch: int, *given: Any) -> Counter[str]:
+        return grant(own, round(batch * (1 + spare)) if own.is_round else batch, *given)
+
+    def has_enough(own: Batching, batch: int, slow: Collection[str]) -> bool:
+        if not own.is_round:
+            return is_full(own, batch, slow)
+        awaited = (tally.expiring for server, tally in own.tallies.items() if server not in slow)
+        return own.total("done") >= batch and not any(awaited)
+
+    with (
+        patch.object(Pipeline, "can_use", may_lag),
+        patch.object(Tallying, "send", awaiting),
+        patch.multiple(Batching, grant=more, is_full=has_enough),
+    ):
+        yield
 
 
 def scenario_of(case: Case) -> Scenario:
@@ -173,6 +215,7 @@ def measure(case: Case) -> Pace:
         patch.object(generation, "Member", paced(case, seconds)),
         patch.object(round_crew, "batch_of_round", lambda *_: case.batch),
         patch.object(Tier, "_require_within"),  # its limits are for the simulator's own times
+        leaving_stragglers(case.spare) if case.spare else nullcontext(),
     ):
         world = World(scenario_of(case))
 
