@@ -8,27 +8,39 @@
    most answers right weighs one pupil more, or its like questions would get the pupils' answers.
 3. A step is as long for one wrong answer as for all, and would undo other offices'. So the rate is
    lower where most of each kind of the pupils' answers are right.
-4. A lag may halve each step, so only a round with steps to spare has one.
+4. While most of all answers are wrong there is little to undo, and a round has *haste*: the root of
+   its batch, by which `step_size.py` lengthens its steps. The noise of a few heavy anchors would
+   keep many facts at chance, so they are light. They weigh more late, to bring the prose back.
+5. A round has no lag, which would cost most of its answers.
 """
 
 from math import sqrt
 
 from splitlap.job import Job
-from splitlap.planning.recipe import FEWEST_VERSIONS
 from splitlap.protocol.answers import Count
+from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.crew import MOST_ANCHORED, Crew, Roll
 from splitlap.protocol.ledger import Record
-from splitlap.protocol.rounds import SHORT_LESSON, Offer, RoundBook
+from splitlap.protocol.rounds import SHORT_LESSON, Offer
 
 LEAST_RATE = 1 / 5  # of the job's
+LIGHTEST = 1 / 8  # of their weight. With no anchors, long steps can ruin a model
+LIGHT_UNTIL, HEAVIER_FROM = 0.5, 0.8  # of the round
 
 
-def lag_of_round(job: Job, book: RoundBook) -> int:
-    """Applies rule 4 to the open round."""
-    trips = sum(book.sizes[office] for office in book.pupils)
-    steps = trips / batch_of_round(job, trips)
-    return job.train.lag_bound if steps >= 2 * max(FEWEST_VERSIONS, _steps_for(trips)) else 0
+def haste_of_round(job: Job, history: History) -> float:
+    """Applies rule 4 to the open round, if there is one."""
+    book, counts = history.rounds, [own[-1].taught for own in history.checks.values() if own]
+    if sum(each.wrong for each in counts) <= sum(each.right for each in counts):
+        return 1
+    return sqrt(batch_of_round(job, sum(book.lessons[office][-1] for office in book.pupils)))
+
+
+def lightness(haste: float, done: float) -> float:
+    """Applies rule 4: the share of their weight that anchors have, after that share of a round."""
+    to_go = min(1, max(0, (HEAVIER_FROM - done) / (HEAVIER_FROM - LIGHT_UNTIL)))
+    return float(max(LIGHTEST, haste**-2) ** ((1 + to_go) / 2))
 
 
 def batch_of_round(job: Job, trips: int) -> float:
@@ -47,6 +59,7 @@ class RoundCrew(Crew):
         self._chats = {x: book.offers.get(x, Offer()).chats for x in book.pupils}
         self.pupils, self._share_left = frozenset(book.pupils), 1.0
         self._limit_left_at_start, self._apart = 0.0, set(start.apart)
+        self._of_limit, self._haste = 1.0, haste_of_round(job, start.history)
         checks = start.history.checks
         counts = [checks[office][-1].taught for office in book.pupils if checks.get(office)]
         odds = (1 if x.has_far_to_go else x.wrong / (x.right or 1) for x in counts)
@@ -78,7 +91,11 @@ class RoundCrew(Crew):
             stakes[office] *= 1 - chats / work[office][1]
         stakes = {office: stake for office, stake in stakes.items() if stake > 0}
         self._anchor(stakes, set(stakes), min(size, sum(stakes.values())))
-        for office in self.learnt.intersection(stakes) - here:
+        light = lightness(self._haste, 1 - min(self._share_left, self._of_limit))
+        held = self.learnt.intersection(stakes) - here
+        for office in self.anchored.keys() - held:
+            self.anchored[office] *= light
+        for office in held:
             self.anchored[office] += 1 / len(here)
         excess = max(1, sum(self.anchored.values()) / MOST_ANCHORED)
         self.anchored = {office: weight / excess for office, weight in self.anchored.items()}
@@ -96,5 +113,5 @@ class RoundCrew(Crew):
         A lower rate is a later place in it.
         """
         self._limit_left_at_start = self._limit_left_at_start or limit_left
-        of_limit = limit_left / self._limit_left_at_start if limit_left else 0
-        return 1 - self._rate * min(self._share_left, of_limit)
+        self._of_limit = limit_left / self._limit_left_at_start if limit_left else 0
+        return 1 - self._rate * min(self._share_left, self._of_limit)
