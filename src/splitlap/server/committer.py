@@ -20,13 +20,14 @@ from splitlap.protocol.leader.at_rest import saved_figures
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import Finish, Halt, HandOn, KeepScores, Persist, ToShard
 from splitlap.protocol.leader.overview import overview
+from splitlap.protocol.leader.round_crew import haste_of_round
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle import endings
 from splitlap.protocol.lifecycle.commands import Arrive, Close, End, Open, Save, Score
 from splitlap.protocol.lifecycle.retention import may_give_up, may_take_back, pinned_by_salvage
 from splitlap.protocol.messages import Message
 from splitlap.protocol.removal import in_ledger
-from splitlap.protocol.status import Ending, Status
+from splitlap.protocol.status import Ending, LateScoring, Status
 from splitlap.server.copies import Copies, Files, without_tensors
 from splitlap.server.engine import Engine
 from splitlap.server.member import Member
@@ -132,8 +133,9 @@ async def open_generation(
     past = rollback, commit.marks, restore
     upgraded = watch.server.upgraded.is_set()
     begin = Begin(commit.generation, job, addresses, commit.start, *past, upgraded=upgraded)
-    is_round = bool(commit.updated(start.record).history.rounds.pupils)
-    begin = replace(begin, current=watch.server.current.is_set(), is_round=is_round)
+    history = commit.updated(start.record).history
+    begin = replace(begin, is_round=bool(history.rounds.pupils), haste=haste_of_round(job, history))
+    begin = replace(begin, current=watch.server.current.is_set())
     return replace(begin, salvage=salvage, next_checkpoint=commit.next_checkpoint)
 
 
@@ -282,8 +284,8 @@ class Committer:
                     self.poller.spawn(self._keep_scores())
                 case HandOn():
                     self.poller.spawn(self._hand_on())
-                case Halt():
-                    self.poller.spawn(self._halt())
+                case Halt(scoring):
+                    self.poller.spawn(self._halt(scoring))
                 case Finish():
                     self.poller.spawn(self._finish(effect, self.leader.measures.roster))
 
@@ -324,10 +326,11 @@ class Committer:
             number = leader.measures.record.number
             await self.watch.apply(Score(leader.history, number, *waits, leader.handover))
 
-    async def _halt(self) -> None:
+    async def _halt(self, scoring: LateScoring) -> None:
         async with self._swapping:
             history, last = self.leader.history, self.leader.measures.record
-            await self.watch.apply(endings.halting(history, last, self._final("stopped"), self.job))
+            final = replace(self._final("stopped"), scoring=scoring)
+            await self.watch.apply(endings.halting(history, last, final, self.job))
 
     async def _hand_on(self) -> None:
         await self._keep_scores()

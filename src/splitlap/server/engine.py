@@ -140,6 +140,7 @@ class Engine:
         self.lanes.forget_pace()  # a pause or a drain's last passes may have set it
         self.remains.free()
         replica = await asyncio.to_thread(self._replica, begin, start, collective)
+        replica.haste = begin.haste
         self.anchors.code_by(job.wire)
         self.anchors.generation = begin.generation
         parts = self.sizes, replica, self.lanes, self.anchors

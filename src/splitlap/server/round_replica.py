@@ -68,6 +68,5 @@ class RoundReplica(Replica):
 
 
 def _at_rate_for(ranks: int, job: Job, width: int) -> Job:
-    rate = job.rate if job.train.server_learning_rate is None else job.train.server_learning_rate
-    rate *= reach(job.model.rank, width) / reach(ranks, width)
+    rate = job.server_rate * reach(job.model.rank, width) / reach(ranks, width)
     return replace(job, train=replace(job.train, server_learning_rate=rate))
