@@ -496,20 +496,21 @@ Each awaits its independent check.
 
 ## Phases that end
 
-Each awaits its independent check. A death no longer begins a scoring, so the tests that used one to get a scoring now make one due. Their faults and limits are the same.
+A death no longer begins a scoring, so the tests that used one to get a scoring now make one due. The independent test of the core gave the verdicts.
 
-| test | what changed |
-|---|---|
-| test_protocol_scenarios: `..._follows_a_loss_scores_its_start` | The rule is turned round: either fault, with a scoring due and with none |
-| test_protocol_scenarios: `..._an_older_one_is_scored`, `..._resumes_from_is_scored`; test_salvage: `..._awaits_its_offices`, `..._the_block_that_they_have` | A scoring is due in each generation |
-| test_scoring_waits: `..._restarted_server...`, `..._keep_joining...` | The deaths come during a scoring, and not before one |
-| test_protocol_scenarios: the first and the last of those three | They look at a later generation's start too, since one that only drains for a join begins no scoring |
-| test_handover: `..._all_offices_away` | It asked for an unscored model to be handed over. It now wants it withheld, and handed over once the offices have scored the stopped job. `test_offices_score_a_job_that_stopped_while_all_were_away` shows that on real nodes |
-| test_poor_links: `..._a_stop_ends_soon...` | It passes: the job stops, and the poor office scores afterwards |
-| test_slow_scorers: `test_no_save_waits_long...`; test_verdicts: `..._scored_again_before_a_reread_is_saved` | No save waits for a scoring now. So a poor link is always heard, and the reread's checkpoint follows the order to score at once. `test_no_save_waits_for_the_scoring_of_a_resumed_jobs_start` has the rest |
-| test_spreading: `test_moves_shorten...` | Replaced by `test_no_free_server_takes_on_more...`, since only servers that have finished now take offices. The scenes are the same |
-| test_ruin_in_turns | It reads the time of the next scoring under its new name |
-| test_open_limits: `..._outlives...`, `..._keep_returning`; test_spreading: `..._meets_a_scoring`; test_salvage: `..._within_a_minute` | They pass. The first two moved to test_phases, and the first now asks for the ending "complete" |
+| test | what changed | verdict |
+|---|---|---|
+| test_protocol_scenarios: `..._follows_a_loss_scores_its_start` | The rule is turned round: either fault, with a scoring due and with none | A little **looser**, since it took any later start. It now takes the first, by the job's own clock, which awaits its independent check |
+| test_protocol_scenarios: `..._an_older_one_is_scored`, `..._resumes_from_is_scored` | They patched the clock, so that a scoring was due | **Looser** as promises. Now neither does. The first runs until one is due, and the second changes the settings, whose scoring the simulator now has. That awaits its independent check |
+| test_salvage: `..._awaits_its_offices`, `..._the_block_that_they_have` | They patch the clock likewise | As strict for the mechanism, and **looser** as promises |
+| test_scoring_waits: `..._restarted_server...`, `..._keep_joining...` | The deaths come during a scoring, and not before one | As strict |
+| test_handover: `..._all_offices_away` | It asked for an unscored model to be handed over. It now wants it withheld, and handed over once the offices have scored the stopped job | Stricter |
+| test_poor_links: `..._a_stop_ends_soon...` | It passes | As strict, but "stopped" now means saved, and not yet scored |
+| test_slow_scorers: `test_no_save_waits_long...` | No save waits for a scoring, so a poor link is always heard | **Looser** on purpose: its bound of 13 s went with the wait |
+| test_verdicts: `..._scored_again_before_a_reread_is_saved` | The reread's checkpoint follows the order to score at once | As strict |
+| test_spreading: `test_moves_shorten...` | Replaced by `test_no_free_server_takes_on_more...`, since only servers that have finished now take offices | Awaits its independent check |
+| test_ruin_in_turns | It reads the time of the next scoring under its new name | As strict |
+| test_open_limits: `..._outlives...`, `..._keep_returning`; test_spreading: `..._meets_a_scoring`; test_salvage: `..._within_a_minute` | They pass, and the first two moved to test_phases | As strict, and the first stricter. The second timed the stop, and now times its verdict |
 
 ## Offices that are idle or gone
 

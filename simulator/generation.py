@@ -150,7 +150,7 @@ class Generation:
             self.servers,
             MODEL,
             self.clock.now,
-            False,
+            self.referee.jobs.get(record.number, job) != job,
             self._rollback,
             commit.gathers,
             commit.gathered_seconds,
@@ -214,6 +214,7 @@ class Generation:
         self._new = Checkpoint(
             persist.record, server, shared.keys, shared.merges, self.begins_from.missed
         )
+        self.referee.jobs[persist.record.number] = self.leader.job
         self.reference = (persist.record.number, self.number)
         for name in self.servers:
             self.host.send(name, self.reference)

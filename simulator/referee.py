@@ -89,6 +89,7 @@ class Referee:
         self.scenario, self.clock, self.train = scenario, clock, scenario.job.train
         self.events: dict[str, list[dict[str, Any]]] = {}
         self.counts: Counter[str] = Counter()
+        self.jobs: dict[int, Job] = {}  # the settings in each checkpoint
         self.committed = {0: Checkpoint()}
         self.newest = self.committed[0]
         self.work = {each.name: each.per_epoch * self.train.epochs for each in scenario.offices}

@@ -2,6 +2,7 @@
 
 import logging
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -78,6 +79,19 @@ def test_a_stopped_job_is_not_judged_by_its_quickest_office_once_the_rest_are_of
     assert main(["export", "cluster", "--out", "tuned"])
     training.start("b", more=["--keep-names"])
     assert "have not checked it: c." in require_handed_over(training, stopped).notice
+
+
+def test_submit_waits_for_the_scores_too_so_the_earlier_model_can_be_exported(training, caplog):
+    stopped_before_its_scores(training)
+
+    def release():
+        while "still scoring" not in caplog.text:
+            time.sleep(0.1)
+        (training.folder / "c.hold").unlink()
+
+    threading.Thread(target=release, daemon=True).start()
+    training.run("submit cluster job.toml")
+    training.run("export cluster --job 1 --out tuned")
 
 
 def test_a_resume_before_the_scores_are_in_trains_on_and_undoes_nothing(training):

@@ -30,8 +30,8 @@ def test_a_stop_ends_no_later_for_offices_that_keep_returning(monkeypatch):
         specs = tuple(OfficeSpec(f"client-{n}", 10**4, 8, compute=0.3) for n in range(16))
         away = [Fault("crash", 20, first_return + 3 * n, n + 4) for n in range(12)]
         world = World(Scenario(job(batch=4, window=2), specs, 1, (*away, Fault("stop", 30))))
-        while not times(world, "finish", ending="stopped"):
-            run(world, world.clock.now + 1)
+        while not world.tier.registry.commit.ended:  # with its verdict
+            world.clock.step()
         return world.clock.now
 
     monkeypatch.setattr(tier, "LONGEST_DRAIN_SECONDS", 600)

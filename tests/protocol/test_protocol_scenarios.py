@@ -24,7 +24,6 @@ from splitlap.protocol.effects import Core
 from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.leader import evaluator
 from splitlap.protocol.leader.directory import Directory
-from splitlap.protocol.leader.evaluator import Evaluator
 from splitlap.protocol.leader.placement import Placement
 from splitlap.protocol.ledger import Account, Rereads
 from splitlap.protocol.messages import Hello, Score
@@ -69,27 +68,20 @@ def test_training_goes_on_while_a_regrouping_waits_for_scores():
     assert any(8 < each["time"] < scored for each in events(result, "accept"))
 
 
-@pytest.fixture
-def scoring_is_due(monkeypatch):
-    """In each new generation."""
-    monkeypatch.setattr(Evaluator, "note_time", lambda *_: None)
-
-
-@pytest.mark.parametrize("scored", [False, True])
+@pytest.mark.parametrize(("at", "scored"), [(30, False), (55, True)])
 @pytest.mark.parametrize("fault", ["regroup", "crash_server"])
-def test_a_generation_scores_its_start_only_if_a_scoring_is_due(fault, scored, request):
-    if scored:
-        request.getfixturevalue("scoring_is_due")
-    job, scorers = make_job(train(), every_seconds=1), offices(150, 150, rtt=0.5, held_out=2)
-    result = simulate(Scenario(job, scorers, 2, (Fault(fault, 12, 1),)))
-    starts = {e["checkpoint"] for e in events(result, "resume")} - {0}
-    assert starts and any(e["checkpoint"] in starts for e in events(result, "evaluate")) == scored
+def test_a_generation_scores_its_start_only_if_a_scoring_is_due(fault, at, scored):
+    """One is due after 45 s, and no checkpoint comes by itself."""
+    job, scorers = make_job(train(), every_seconds=1000), offices(900, 900, rtt=0.5, held_out=2)
+    result = simulate(Scenario(job, scorers, 4, (Fault(fault, at, 1000),)))
+    start = events(result, "commit")[0]["checkpoint"]
+    assert (start in [e["checkpoint"] for e in events(result, "evaluate")]) == scored
 
 
-def test_checkpoints_go_on_while_an_older_one_is_scored(scoring_is_due):
+def test_checkpoints_go_on_while_an_older_one_is_scored():
     """After each rollback nothing was saved until all offices had scored the last checkpoint."""
     job = make_job(train(), every_seconds=1)
-    scorers = offices(150, 150, rtt=0.5, held_out=8)
+    scorers = offices(600, 600, rtt=0.5, held_out=8)
     result = simulate(Scenario(job, scorers, 2, (Fault("crash_server", 12, 1),)))
     scored = next(e for e in events(result, "evaluate") if e["checkpoint"])
     earlier = [e["checkpoint"] for e in events(result, "commit") if e["time"] < scored["time"]]
@@ -267,11 +259,11 @@ def test_a_version_slower_than_the_interval_still_gets_its_checkpoint():
     assert [event["version"] for event in events(result, "commit")] == [1, 2, 3, 4]
 
 
-def test_the_checkpoint_that_a_job_resumes_from_is_scored(scoring_is_due):
+def test_the_checkpoint_from_which_a_job_goes_on_with_other_settings_is_scored():
     """No checkpoint holds its own score, so a later rise was compared with an older one."""
     job = make_job(train(), every_seconds=1)
-    result = simulate(Scenario(job, offices(150, 150), 2, (Fault("crash_server", 4, 1),)))
-    resumed = [e for e in result.events["server-1"] if e["event"] == "resume"][-1]["checkpoint"]
+    result = simulate(Scenario(job, offices(150, 150), 2, (Fault("change_settings", 4, 1, 3),)))
+    resumed = [e for e in result.events["server-1"] if e["event"] == "resume"][1]["checkpoint"]
     assert resumed > 0
     assert resumed in [event["checkpoint"] for event in events(result, "evaluate")]
 
