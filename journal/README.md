@@ -145,6 +145,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [Records under faults](records-under-faults.md)
 - [Deaths, pauses and slow servers at peak](failures-at-peak.md)
 - [Regrouping from memory](regrouping-from-memory.md)
+- [The checkpoint, the exchange, and what a death costs](saves-and-exchanges.md)
 - [Whom a regrouping waits for](waiting-for-live-servers.md)
 - [An exception in the rules](exceptions-in-the-rules.md)
 - [The ledger: two sets, one session, one commit](ledger.md)

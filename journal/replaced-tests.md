@@ -517,3 +517,11 @@ Each awaits its independent check. A death no longer begins a scoring, so the te
 |---|---|---|
 | test_bequests_in_an_outage | It checked which server was dialled last. The rest are now dialled too, to drop third copies, so it checks which server each spare went to | awaits its independent check |
 | test_limit_at_night | The case of 1,400 micro-batches is no longer expected to fail, and one of three equal offices is new | awaits its independent check |
+
+## Saves with no copies
+
+| test | what changed | verdict |
+|---|---|---|
+| `altered_nodes.py`'s unrounded checkpoints, for `test_two_shared_blocks_under_one_checkpoint_number` | It swaps the same block in `Member._with_moments`, since `_copy_state` is gone | awaits its independent check |
+| `altered_nodes.py`'s known gradients | The witness is now the last argument but one | awaits its independent check |
+| `mortals.py` | One more death, of a leader that has stored its copy. The others are as they were | awaits its independent check |
