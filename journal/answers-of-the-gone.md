@@ -17,11 +17,11 @@ So a lost answer pulled back with a sixth of the force with which the pupil push
 | All anchors three times as heavy | 1, 0, 0, 0, 0 | 1, 2, 1, 1, 1 | |
 | Both | 0, 0, 0, 0, 0 | 1, 2, 1, 1, 1 | 1, 0, 0 |
 | First choice, and half a trip for each pass of chats | 0, 0, 0, 0, 0 | 2, 2, 1, 1, 1 | |
-| **First choice, and a pupil's weight for each such office** |  |  | 0, 0, 0 |
+| **First choice, and a pupil's weight for each such office** | 0, 0, 0, 0, 0 | 1, 2, 1, 1, 1 | 0, 0, 0 |
 
-Neither half is enough alone. The chosen rule is the only one that also reaches a small office among large ones, whose share of the text is nothing.
+With one gone and five pupils, the old rule lost 1 and 0, and the chosen one none. Neither half is enough alone. The chosen rule is the only one that also reaches a small office among large ones, whose share of the text is nothing.
 
-In a wording that was never taught, the four had 28, 34 and 19 wrong when they left. The old rule left 25, 33 and 30, and the chosen one 25, 33 and 23. Prose lost 0.02 to 0.03 nats under the old rule, and 0.02 under the new.
+In a wording that was never taught, the four had 28, 34 and 19 wrong when they left. The old rule left 25, 33 and 30, and the chosen one 25, 33 and 23. Over all ten cases a latecomer's rounds cost prose 0.033 nats under the old rule, and 0.036 under the new.
 
 ## The rule
 
