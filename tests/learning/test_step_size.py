@@ -23,6 +23,16 @@ def test_a_lag_shortens_a_step_and_says_so():
     assert step.rate == 2.5e-3 * 0.625
 
 
+@pytest.mark.parametrize(
+    ("scale", "haste", "rate"),
+    [(5, 1, 2.5e-3), (5, 2, 5e-3), (5, 9, 8e-3), (2, 9, 3.2e-3), (1, 3, 2.5e-3), (1, 1, 5.3e-4)],
+)
+def test_haste_lengthens_a_step_on_few_tokens_as_far_as_the_weights_bear(scale, haste, rate):
+    job = job_with(optimizer="soap", schedule="constant", weight_scale=scale)
+    step, _ = step_size(job, Sums(tokens=100, batches=1), Pace(0, fullest=2048, haste=haste))
+    assert step.rate == pytest.approx(rate, 0.01)
+
+
 def test_the_logged_factors_multiply_to_how_far_the_weights_moved():
     """Adam's step on a gradient that never changes is as long as its rate."""
     job, weights = job_with(optimizer="adam", schedule="linear"), torch.zeros(8)
