@@ -22,16 +22,16 @@ def right_of(result, name):
     return next(each.answers.right for each in result.status.clients if each.name == name)
 
 
-@fails("with no lag, no round comes before the end of the main pass")
+@fails("in a short job with no lag, no round comes before the end of the main pass")
 def test_an_office_that_vanishes_late_in_the_main_pass_has_had_a_round():
-    def rounds_before_it_goes(**keys):
-        drawn = scenario("slow", prose=300, faults=[Fault("vanish", 13, target=1)], **keys)
+    def rounds_before_it_goes(prose=300, **keys):
+        drawn = scenario("slow", prose=prose, faults=[Fault("vanish", 13, target=1)], **keys)
         result = run_with_rounds(World(drawn))
         assert any(each["client"] == "client-1" for each in events(result, "apply"))
         return rounds_of(result)
 
-    assert rounds_before_it_goes(max_lag=2)
-    expect(rounds_before_it_goes())
+    assert rounds_before_it_goes(max_lag=2) and rounds_before_it_goes()
+    expect(rounds_before_it_goes(prose=270))
 
 
 @fails("a round is kept though it undoes the answers of an office that can have none")

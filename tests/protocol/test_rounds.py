@@ -331,9 +331,9 @@ def test_rounds_use_the_wait_for_a_latecomer():
     assert result.status.ending == "complete"
 
 
-@pytest.mark.parametrize(("lag", "early"), [(0, 0), (2, 1)])
-def test_under_a_lag_an_office_has_rounds_before_it_can_vanish(lag, early):
-    result = run("slow", prose=600, max_lag=lag)
+@pytest.mark.parametrize(("prose", "lag", "early"), [(250, 0, 0), (600, 0, 1), (600, 2, 1)])
+def test_in_a_long_job_an_office_has_rounds_before_it_can_vanish(prose, lag, early):
+    result = run("slow", prose=prose, max_lag=lag)
     prose = [each["time"] for each in events(result, "apply") if each["client"] == "client-0"]
     assert sum(each["time"] < prose[-1] for each in events(result, "round")) == early
     assert states(result) == ["learnt"]

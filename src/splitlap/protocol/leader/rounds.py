@@ -8,8 +8,8 @@
    Each round counts against the office's terms and `train.rounds`, whatever it then sends.
 3. Rounds follow the main pass. They come earlier for an office that has taught all of its text, if
    the job is waiting anyway or that office is leaving. They also get the last tenth of a limit.
-   A lag slows the learning of answers, which would cost an office that vanishes. So at two *marks*
-   of such a job, those with most of their answers wrong get a round.
+   An office may vanish before then. So at two *marks*, those with most of their answers wrong get
+   one, if it is at most a tenth of the job, or if a lag slows the learning of answers.
 4. A round is over when each pupil has saved its part, or has gone. The rest is not owed, but
    one that is called again goes on with it. Near a limit there may be no next round. So one is
    cut short when another office that wants it has come, and they all go on together.
@@ -30,7 +30,7 @@ from splitlap.protocol.leader.directory import Directory, Suspect
 from splitlap.protocol.leader.evaluator import RETURN_SECONDS, Evaluator
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Account, Record, count_unsent, unsent_in
-from splitlap.protocol.rounds import Offer, RoundBook
+from splitlap.protocol.rounds import SHORT_LESSON, Offer, RoundBook
 
 LAST_SHARE = 0.1  # of a limit
 MARKS = 1 / 4, 1 / 2  # of the job
@@ -239,17 +239,25 @@ class Rounds:
         if not (unlearnt := {office for office in able if standings[office].is_clearly_unlearnt}):
             return set()
         checks = self._evaluator.history.checks
-        return unlearnt | {x for x in able if not checks[x][-1].taught.has_long_lesson}
+        pupils = unlearnt | {x for x in able if not checks[x][-1].taught.has_long_lesson}
+        trips = sum(checks[x][-1].taught.lesson or self._book.offers[x].chats for x in pupils)
+        return pupils if self._can_afford(trips) else set()
 
     def _rounds_left(self, office: str) -> int:
         return self._book.rounds_left(office, self._measures.most_rounds)
 
     def _marks(self) -> int:
         """Progress falls back when steps are rejected, but a mark stays reached."""
-        if self._measures.job.train.lag_bound:
+        if self._can_afford(SHORT_LESSON * len(self._book.offers)):
             reached = bisect_right(MARKS, self._measures.progress)
             self._marks_reached = max(self._marks_reached, reached)
         return self._marks_reached
+
+    def _can_afford(self, trips: int) -> bool:
+        """Applies rule 3 to an early round of that size."""
+        measures = self._measures
+        is_brief = 0 < trips * measures.progress <= LAST_SHARE * measures.trained
+        return is_brief or bool(measures.job.train.lag_bound)
 
     def _pass_marks(self) -> None:
         if self._marks() > self._book.marks:
