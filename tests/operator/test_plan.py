@@ -349,3 +349,14 @@ def test_it_plans_an_assistants_chats_and_names_their_rounds(tmp_path, capsys, m
     assert all(each["chosen"]["model.rehearsal"] for each in plan["forecasts"])
     assert plan["most_rounds"] and plan["round_micro_batches"] and plan["round_seconds"] > 0
     assert 0 < planned[0]["a"].rated < planned[0]["a"].micro_batches
+
+
+def test_a_round_of_a_large_adapter_is_charged_for_its_first_ranks_alone():
+    job = with_settings(Job(Model("any")), [*NEVER_SAVED_OR_MERGED, "train.batch=8"])
+    holdings = {"office": Holding(64, 128 * 64, 0, chats=8)}
+
+    def seconds(share):
+        timed = Timing(replace(INSTANT, step=8), 0, 0, 0, round_share=share)
+        return forecasts._round_seconds(job, timed, holdings, {"office": FAR}, {"office": Depth()})
+
+    assert seconds(1 / 4) == pytest.approx(seconds(1) / 4, rel=0.2)

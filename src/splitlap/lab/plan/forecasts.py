@@ -178,6 +178,9 @@ def _round_seconds(
     whole = replace(job.train, epochs=1, max_tokens=None, max_seconds=None, max_lag=0)
     batch = round(batch_of_round(job, sum(sizes.values())))
     small = replace(job, train=replace(whole, batch=batch))
+    own, share = timing.machines, timing.round_share
+    own = dataclasses.replace(own, step=share * own.step, step_work=share * own.step_work)
+    timing = dataclasses.replace(timing, machines=own)
     model, scale = _run_model(
         small, _with_anchors(small, timing, MOST_ANCHORED), pupils, links, depths
     )

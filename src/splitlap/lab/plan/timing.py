@@ -23,6 +23,7 @@ from splitlap.lab.plan.model import CROWDED, Machines, PassTime
 from splitlap.lab.plan.scaling import Cores, scaled_server
 from splitlap.learning.base import Base
 from splitlap.learning.blocks import ClientBlock
+from splitlap.learning.first_ranks import ranks_of_round
 from splitlap.learning.layout import Layout, Learnt
 from splitlap.learning.model import describe, initial_weights
 from splitlap.learning.optimizer import owners
@@ -61,6 +62,7 @@ class Timing:
     checkpoint_bytes: int
     exchange_bytes: int = 0  # that a server sends to the others in a step
     server_bytes: int = 0  # its process, with the model and the passes under way
+    round_share: float = 1  # of the server block's weights, that a round steps
 
 
 class Passes(NamedTuple):
@@ -168,7 +170,8 @@ class Bench:
             machines = scaled_server(machines, 1 - STALLED, lanes)
         checkpoint_bytes = 3 * (weights.nbytes + client_weights.nbytes)
         sent = sizes.held_out_codec.size(1), checkpoint_bytes, _exchange_bytes(job, above)
-        return Timing(machines, block_bytes, *sent, server_bytes)
+        round_share = ranks_of_round(job, above) / job.model.rank or 1
+        return Timing(machines, block_bytes, *sent, server_bytes, round_share)
 
     async def _passes(
         self, model: Path, job: Job, sizes: Sizes, item: Item, weights: Tensor
