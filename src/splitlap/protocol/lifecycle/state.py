@@ -123,7 +123,6 @@ class Commit(Struct, frozen=True, kw_only=True):
         0  # generations that an exception of the rules has ended, with nothing saved since
     )
     running: bool = False  # the generation may have unsaved work
-    score_in_seconds: float = 0  # from a regrouping until the next evaluation is due
     began_at: float | None = None  # Unix time of the first generation
     final: Status | None = None
     endings: int = 0  # so far, since one may come with no new checkpoint or generation
