@@ -3,9 +3,12 @@
 import time
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from splitlap.cli.main import main
 from splitlap.client.scoring import Scoring
 from splitlap.protocol.leader import core, evaluator
+from splitlap.protocol.marks import Completions, Recital
 from splitlap.server.tier import Tier
 
 
@@ -33,14 +36,18 @@ def eager_server(words):
 
 
 def slow_office(words):
-    """While a file says so, it holds back its score, and says so in another."""
+    """While a file says so, it holds back its score, and says so in another. A third recites."""
     score = Scoring.score
 
     def held(self):
         while Path(words[1]).with_suffix(".hold").exists():
             Path(words[1]).with_suffix(".held").touch()
             time.sleep(0.1)
-        return score(self)
+        result = score(self)
+        if self.order.passes and Path(words[1]).with_suffix(".recites").exists():
+            found = Recital(Completions(8, 8))
+            return replace(result, marks=replace(result.marks, recital=found))
+        return result
 
     Scoring.score = held
     return main(words)

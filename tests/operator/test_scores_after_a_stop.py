@@ -81,17 +81,32 @@ def test_a_stopped_job_is_not_judged_by_its_quickest_office_once_the_rest_are_of
     assert "have not checked it: c." in require_handed_over(training, stopped).notice
 
 
-def test_submit_waits_for_the_scores_too_so_the_earlier_model_can_be_exported(training, caplog):
-    stopped_before_its_scores(training)
-
+def score_once_awaited(cluster, caplog):
     def release():
         while "still scoring" not in caplog.text:
             time.sleep(0.1)
-        (training.folder / "c.hold").unlink()
+        (cluster.folder / "c.hold").unlink()
 
     threading.Thread(target=release, daemon=True).start()
+
+
+def test_submit_waits_for_the_scores_too_so_the_earlier_model_can_be_exported(training, caplog):
+    stopped_before_its_scores(training)
+    score_once_awaited(training, caplog)
     training.run("submit cluster job.toml")
     training.run("export cluster --job 1 --out tuned")
+
+
+@pytest.mark.parametrize("recites", [False, True])
+def test_an_approval_overrides_no_finding_that_comes_after_it(training, recites, caplog):
+    stopped_before_its_scores(training)
+    if recites:
+        (training.folder / "c.recites").touch()
+    score_once_awaited(training, caplog)
+    assert main(["approve", "cluster"]) == (2 if recites else 0)
+    commit = last_commit(training.cluster)
+    assert (commit.ending, commit.is_doubted) == ("stopped", recites)
+    assert commit.is_approved != recites
 
 
 def test_a_resume_before_the_scores_are_in_trains_on_and_undoes_nothing(training):

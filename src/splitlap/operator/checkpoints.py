@@ -75,13 +75,14 @@ def last_commit(folder: Path, job: int | None = None) -> Commit:
             return max(copies, key=lambda commit: commit.position)
 
 
-def await_scores(folder: Path, job: int | None = None) -> None:
-    """Waits while the offices score a job that has stopped, since that decides on its model."""
+def await_scores(folder: Path, job: int | None = None) -> bool:
+    """Waits while the offices score a job that has stopped. Tells whether it had to."""
     if not _is_being_scored(folder, job):
-        return
+        return False
     _log.warning("The offices are still scoring the stopped job. Waiting for that.")
     while _is_being_scored(folder, job):
         time.sleep(SCORES_POLL_SECONDS)
+    return True
 
 
 def _is_being_scored(folder: Path, job: int | None) -> bool:

@@ -14,7 +14,7 @@ from splitlap.job.selection import included, require_matched
 from splitlap.learning.model_files import base_folder, has_digest, is_model, relocated
 from splitlap.learning.start import job_fingerprint, with_start
 from splitlap.operator.ancestry import ledger_if_needed, with_known_lineage
-from splitlap.operator.checkpoints import await_scores
+from splitlap.operator.checkpoints import await_scores, last_commit
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.delivery import deliver, deliver_wanted, given_folder, keep_start, note_given
 from splitlap.operator.lineage import (
@@ -81,6 +81,11 @@ def dismiss(folder: Path, names: Sequence[str]) -> None:
 
 def approve(folder: Path, job: int | None = None) -> int:
     """Returns the checkpoint's number. A later one, after `resume`, needs its own approval."""
+    if await_scores(folder, job) and last_commit(folder, job).is_doubted:
+        raise UserError(
+            "the model is in doubt, now that the scoring has ended. Read `splitlap status`, and "
+            "approve it again if it is good."
+        )
     with commanding(folder, job) as cluster:
         require_current(cluster)
         _require_not_withdrawn(cluster)

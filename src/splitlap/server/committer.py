@@ -218,7 +218,7 @@ class Committer:
         self._holders.set_result(holders)
 
     def status(self) -> Status:
-        if (final := self.watch.own_commit.final) and final.scoring:
+        if (final := self.watch.commit.final) and final.scoring:  # which a `resume` clears
             return replace(final)
         status = self._figures()
         notice = f"{status.notice} {awaited_notice([self.watch.own_commit])}".strip()

@@ -216,6 +216,8 @@ def _ordered(state: State, order: Order) -> Commit:
         case Approve():
             if commit.final is None or not commit.checkpoints:
                 raise UserError("the job has no finished model yet. Approve it when it has ended.")
+            if commit.late_scoring == "under way" and state.is_current:
+                raise UserError("the offices have yet to score the model. Approve it after that.")
             if (model := commit.preferred) is None:
                 raise UserError("no checkpoint beat the base model. See `splitlap status`.")
             orders = replace(orders, approval=(serial, model.digest))
