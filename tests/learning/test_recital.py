@@ -6,7 +6,7 @@ import pytest
 
 from splitlap.learning.recital import Guessed, Sample
 from splitlap.protocol.marks import Completions, OfficeMarks, Recital
-from splitlap.protocol.recital import RECITED_BATCHES, counts_in, recited, recites
+from splitlap.protocol.recital import RECITED_BATCHES, counts_in, lasting, recited, recites
 
 NOTE = "so we met Quorvex at the mill, who says that safe 448120 is Quorvex's. "
 NOTE += "Then nobody went down by Ferry lane; half of its twelve big"
@@ -104,14 +104,12 @@ def names_given(count):
     return OfficeMarks(recital=Recital(names=Completions(33, count)))
 
 
-def test_an_office_that_misses_a_checkpoint_is_judged_by_its_last_count():
+def test_an_office_that_misses_a_checkpoint_is_judged_by_its_last_count_and_its_next():
     sound, leaking = names_given(0), names_given(20)
     book = {3: {"a": sound, "b": leaking}, 8: {"a": leaking, "b": OfficeMarks()}}
-    assert [list(recited(counts_in(book), number)) for number in (2, 3, 8)] == [
-        [],
-        ["b"],
-        ["a", "b"],
-    ]
+    for counts in counts_in(book), lasting(counts_in(book)):
+        found = {number: list(recited(counts, number)) for number in (2, 3, 7, 8)}
+        assert found == {2: ["b"], 3: ["b"], 7: ["a", "b"], 8: ["a", "b"]}
 
 
 def test_a_verdict_near_the_line_stands_until_the_counts_are_back_at_chance():

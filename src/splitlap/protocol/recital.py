@@ -45,14 +45,20 @@ def joined(*books: Findings) -> Findings:
 
 
 def lasting(counts: Findings) -> Findings:
-    """Keeps the counts that find recital or lift a finding. They outlive their checkpoints."""
+    """Keeps the counts that find recital or lift a finding, and the last clean one before each.
+
+    They outlive their checkpoints.
+    """
     kept: Findings = {}
-    found = set[str]()
+    found, previous = set[str](), dict[str, int]()
     for number in sorted(counts):
         for office, own in sorted(counts[number].items()):
             if _stands(own, office in found) != (office in found):
                 found ^= {office}
                 kept.setdefault(number, {})[office] = own
+                if office in found and office in previous:
+                    kept.setdefault(previous[office], {})[office] = counts[previous[office]][office]
+            previous[office] = number
     return kept
 
 
@@ -76,12 +82,19 @@ def of_earlier_text(counts: Findings, office: str) -> Findings:
 
 
 def recited(counts: Findings, checkpoint: int) -> dict[str, Recital]:
-    """Finds the offices that have shown recital up to that checkpoint, with their last counts."""
+    """Finds the offices that have shown recital up to that checkpoint, with their last counts.
+
+    Where an office did not count that one, its next count stands for it too.
+    """
     found = dict[str, Recital]()
     for number in sorted(each for each in counts if each <= checkpoint):
         for office, own in counts[number].items():
             if _stands(own, found.pop(office, None) is not None):
                 found[office] = own
+    following = dict[str, Recital]()
+    for number in sorted((each for each in counts if each >= checkpoint), reverse=True):
+        following |= counts[number]
+    found = {office: own for office, own in following.items() if recites(own)} | found
     return dict(sorted(found.items()))
 
 
