@@ -67,6 +67,9 @@ In the next run the leader died three versions after a checkpoint, with no merge
 Merges whose sum only waits could come every second version, and the salvage would step that sum with noise. But merging and folding are 0.9% of the servers' cores, and would be about 2%. That is a quarter of an hour a day, to spare 15 s at each death.
 It would also change what the offices' layer learns, which was not scored.
 
+**`export` took 41 s.** Writing and checking phi-1_5's adapter of rank 128 takes 6.5 to 6.9 s here, after some seconds of imports, so most was probably the download, which is now 434 MB.
+On crowded cores, `torch.allclose` was two thirds of that check. Comparing bits instead took 7.8, 5.8 and 6.5 s on quiet ones, in turn with the old, and was not kept.
+
 ## Handing on from memory stays
 
 In the run of 8f9c5fa7, eight hand-ons had the next generation's first trip accepted 4 to 6 s after the last had ended. A commit first would add a checkpoint on idle lanes, which is now 10 s at the least.
