@@ -470,7 +470,7 @@ After that reading, test_salvage's first limit, of 60 s on seed 0, came back as 
 
 ## A save is no longer told from a move
 
-[The rule](one-rule-of-withdrawal.md) changed on purpose. Each awaits its independent check.
+[The rule](one-rule-of-withdrawal.md) changed on purpose. The independent test of the office's fixes read each. It found the first and third as strict. The second is looser in that a job's first withdrawal still spends a reread, and the fourth in that it compares only the number of tokens. Changes of expected failures in test_rated_chats, test_cells and test_still_wrong were as strict.
 
 | test | what changed |
 |---|---|
@@ -481,7 +481,7 @@ After that reading, test_salvage's first limit, of 60 s on seed 0, came back as 
 
 ## The operator's commands that no server confirms
 
-Each awaits its independent check.
+The independent test of the operator's tools read each, but for test_late_cover, which awaits its check. It found them as strict or stricter, with two exceptions. test_whose_cluster no longer asks a refusal of a cluster whose servers never ran, and test_chains does not demand a third generation.
 
 | test | what changed | why |
 |---|---|---|
