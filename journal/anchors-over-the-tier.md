@@ -56,3 +56,12 @@ A forgotten group can also end the job as diverged, where it used to end in doub
 A crew with little of the text had that share of the batch, and so as many steps as the whole job. That was tuned on jobs of about 130 steps. A night's job has 4,000, and each waits 2.4 s for the exchange.
 So an office with a hundredth of the text that came last would have added 2.7 hours at least. It now has no more steps than a job of its own size, by the rule that rounds already had: 400 steps, or 16 minutes of exchanges.
 A job of about 128 steps is unchanged. This is arithmetic, and what a long job's laggard then learns was not measured.
+
+## The reserve, tried again
+
+It makes offices wait for up to a week, and one that overstates its text and leaves can cause that. So it was switched off once more in the simulator.
+
+**None of the 12 jobs of two shifts now hands over a model that has forgotten one,** with anchors that hold nothing. The 24 with restarts of servers pass too. So the reserve is no longer needed to *see* a loss.
+
+It stays because it prevents one. An office that finishes before others teach alone keeps 90 to 94% of its gain if their text is like its own, and 67 to 79% if it is not, against 92 to 109% when all are mixed ([the study](lost-anchors.md)).
+The job could not end sooner without it, since it awaits the absent anyway. The same figures speak against letting small offices finish early beside one that claims much text: an honest large office looks the same. Neither was run on real nodes.

@@ -34,7 +34,7 @@ A server still has no label. It has the model's own prediction, as before, and n
 
 **Set aside, and not run.** To undo a round that has changed an anchor's first token: the pupil would then stay wrong instead. To weigh each token by its teacher's doubt, which needs no check: a teacher at chance would get twenty times the weight.
 
-**On real nodes,** the same two branches then had all 24 fees right in the export, after one round each.
+**On real nodes,** the same two branches then had all 24 fees right in the export, in two runs of two. With two servers, two branches that had gone and four that came later, all 72 were right, in one run.
 
 **Cost.** A pass over such an anchor sweeps the whole head twice for those places, where it could draw rows. That was not timed. A latecomer may need one more round, since it no longer wins by taking the other's answers.
 

@@ -171,3 +171,16 @@ Does a reference point of 0 cost anything if few ratings are bad? Four fifths of
 | `apo_zero_unpaired`, which is ours | 82.7% | 12% | +20 | +13 | -0.44 |
 
 The two do not differ by more than one run can show. **Under both, most new bad answers became likelier.** TRL advises weighing the rarer label up, which splitlap does not do. Its own training, with the hold to the starting model, was not run on these rows, and nor were labels that are mostly bad.
+
+## What is left of feedback's cost to prose
+
+The known issue asked for a hold to the model as prose has made it. Beside prose, nothing is left for that to win: see the three seeds above. What remains is feedback alone on a model with small weights.
+
+The guess was the rank. On real nodes, with pythia-14m, three offices and 400 pairs, one run each:
+
+| | gain on prose | accuracy, of 100 new pairs |
+|---|---|---|
+| Rank 64, as derived | -0.101 | 87% |
+| Rank 16 | -0.056 | 91% |
+
+So the rank is half of it. **It was not changed.** An office's profile cannot tell feedback from short chats, and to count only their tokens would also cut the rank of a job of many facts. The profile needs a count of its rated micro-batches.
