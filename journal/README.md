@@ -101,6 +101,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [What a round's step waits for](quick-rounds.md)
 - [Anchors after a frozen first layer](anchors.md)
 - [Holding the answers of an office that has gone](answers-of-the-gone.md)
+- [Prose with few anchors, or none](lost-anchors.md)
 - [Why an assistant half-learnt its offices' facts](steps-of-few-tokens.md)
 - [A merge's cover](merge-cover.md)
 
