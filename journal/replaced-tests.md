@@ -518,6 +518,8 @@ A death no longer begins a scoring, so the tests that used one to get a scoring 
 |---|---|---|
 | test_bequests_in_an_outage | It checked which server was dialled last. The rest are now dialled too, to drop third copies, so it checks which server each spare went to | awaits its independent check |
 | test_limit_at_night | The case of 1,400 micro-batches is no longer expected to fail, and one of three equal offices is new | awaits its independent check |
+| test_rounds: rounds before an office can vanish | A job of 600 micro-batches with no lag was to have no early round, and is now to have one. A new case of 250 is to have none | awaits its independent check |
+| test_open_rounds: an office that vanishes late | The case that was expected to fail is now asserted. The expected failure is a shorter job's | awaits its independent check |
 
 ## Saves with no copies
 
