@@ -3,13 +3,13 @@
 import pytest
 
 from splitlap.job import Job, Model
-from splitlap.planning.profiles import Facts, OfficeProfile
+from splitlap.planning.profiles import Facts, OfficeProfile, Speed
 from splitlap.planning.recipe import resolve
 
 
 def rank(trips, tokens):
     offices = (OfficeProfile(trips, tokens=tokens),) * 3
-    return resolve(Job(Model("any")), Facts(128, 6, 1152, offices, ())).model.rank
+    return resolve(Job(Model("any")), Facts(128, 6, 1152, offices, (Speed(),))).model.rank
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trip's padding counts as text")
