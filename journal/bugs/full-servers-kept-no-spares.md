@@ -10,6 +10,8 @@
 | A spare stayed where it was when its giver restarted or changed heirs. With equal shares, such third copies would cost the originals their room. | Once an heir has taken any, the giver tells the other servers, which drop theirs unless those are newer. A server of 0.5.0 reads that as an empty offer. |
 | A server that stopped gave its last office to every heir at once: 15 copies of up to 512 MB. | An office goes to a second heir only when the first has failed, or has had half of the 8 s. |
 
+**On real nodes,** that case then lost no office, and nor did the loss of a site of 8 servers among 16, with 48 offices. One run each.
+
 **Not chosen.** Half of the room for spares, always: while all offices work there are none, and half would lie idle. Spreading one server's spares over all others, by a hash of the office: every server would dial every other each 5 s.
 
 **Cost.** Beyond about 675 offices on 16 servers, an idle office keeps fewer anchors than before: by arithmetic 4 and not 8 at 1,350. A server dials each of the others once, whenever offices have fallen idle.
