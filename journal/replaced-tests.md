@@ -470,7 +470,7 @@ After that reading, test_salvage's first limit, of 60 s on seed 0, came back as 
 
 ## A save is no longer told from a move
 
-[The rule](one-rule-of-withdrawal.md) changed on purpose. Each awaits its independent check.
+[The rule](one-rule-of-withdrawal.md) changed on purpose. The independent test of the office's fixes read each. It found the first and third as strict. The second is looser in that a job's first withdrawal still spends a reread, and the fourth in that it compares only the number of tokens. Changes of expected failures in test_rated_chats, test_cells and test_still_wrong were as strict.
 
 | test | what changed |
 |---|---|
@@ -481,7 +481,7 @@ After that reading, test_salvage's first limit, of 60 s on seed 0, came back as 
 
 ## The operator's commands that no server confirms
 
-Each awaits its independent check.
+The independent test of the operator's tools read each, but for test_late_cover, which awaits its check. It found them as strict or stricter, with two exceptions. test_whose_cluster no longer asks a refusal of a cluster whose servers never ran, and test_chains does not demand a third generation.
 
 | test | what changed | why |
 |---|---|---|
@@ -518,6 +518,8 @@ A death no longer begins a scoring, so the tests that used one to get a scoring 
 |---|---|---|
 | test_bequests_in_an_outage | It checked which server was dialled last. The rest are now dialled too, to drop third copies, so it checks which server each spare went to | awaits its independent check |
 | test_limit_at_night | The case of 1,400 micro-batches is no longer expected to fail, and one of three equal offices is new | awaits its independent check |
+| test_rounds: rounds before an office can vanish | A job of 600 micro-batches with no lag was to have no early round, and is now to have one. A new case of 250 is to have none | awaits its independent check |
+| test_open_rounds: an office that vanishes late | The case that was expected to fail is now asserted. The expected failure is a shorter job's | awaits its independent check |
 
 ## Saves with no copies
 
