@@ -19,3 +19,11 @@
 **Left.** A death gives its heir three shares for a while, so offices there keep a third fewer. `init` does not check the budget, since nobody is enrolled yet.
 
 **Tests.** `tests/server/test_heirs.py`, `test_a_full_server_shares_its_room_between_its_own_offices_and_spares` and `test_so_is_one_with_no_room_for_spares`.
+
+## In a stopped job
+
+**Found by** the independent test of the core. Servers of a stopped job were killed and restarted in turn, half a minute apart. Only a leader called spares up, so the first death left one copy, and the next took that.
+
+**Fix.** While no generation runs, a spare whose giver has made no offer in three looks becomes an original, and so gets a spare of its own. Two deaths within about 25 s can still lose both.
+
+**Test.** `test_a_stopped_job_copies_a_spare_again_once_its_giver_has_died`.

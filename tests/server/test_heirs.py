@@ -8,6 +8,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from splitlap.protocol.shard.effects import Anchor
 from splitlap.protocol.shard.kept import Kept, Sample
 from splitlap.server import bequests
 from splitlap.server.poller import first_of
@@ -69,3 +70,25 @@ def test_once_the_heir_has_a_spare_the_rest_are_told_to_drop_theirs(monkeypatch)
     assert [name for name, message in sent if isinstance(message, bequests.Bequest)] == ["b"]
     offers = [each for each in sent if isinstance(each[1], bequests.Offer)]
     assert sorted(name for name, offer in offers if "pilot" in offer.elsewhere) == [*"cdefgh"]
+
+
+@pytest.mark.parametrize(
+    ("is_running", "is_giver_alive", "given"), [(0, 0, {"gone"}), (0, 1, set()), (1, 0, set())]
+)
+def test_a_stopped_job_copies_a_spare_again_once_its_giver_has_died(
+    monkeypatch, is_running, is_giver_alive, given
+):
+    async def answer(name):
+        if is_giver_alive:
+            kept.answer("giver", {"gone": spare.stamp})
+        if len(sent) > 30:
+            has_looked_enough.set()
+        return bequests.Inherited(True, ("gone",) if "gone" in kept.offices else ())
+
+    (kept, watch, sent), has_looked_enough = tier(monkeypatch, answer), asyncio.Event()
+    kept.take_spare("giver", "gone", spare := Sample(("text", 0), [Anchor(b"1", b"")]), 99)
+    watch.commit.running = is_running
+    monkeypatch.setattr(bequests, "LOOK_SECONDS", 0)
+    keeping = bequests.keep_spares(kept, watch, lambda: bool(is_running), set)
+    asyncio.run(first_of(keeping, has_looked_enough.wait()))
+    assert {each.office for _, each in sent if isinstance(each, bequests.Bequest)} == given

@@ -63,6 +63,7 @@ async def keep_spares(
     giver, name, has_given = secrets.token_hex(8), watch.server.name, False
     while True:
         await asyncio.sleep(LOOK_SECONDS)
+        kept.look_for_orphans(not watch.commit.running and bool(_heirs(watch)))
         offer = Offer(giver, kept.offer(at_work()))
         if not (offer.stamps or has_given) or _is_out(watch, is_member):
             continue

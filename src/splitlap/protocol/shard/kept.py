@@ -1,7 +1,8 @@
 """The anchors in a server's memory, which outlive a generation.
 
 An office that has finished and gone cannot send its anchors again. So another server keeps a copy
-of each idle office's: a *spare*. It stands in once a generation begins without the original.
+of each idle office's: a *spare*. It stands in once a generation begins without the original,
+or once its giver has fallen silent while none runs.
 Spares and originals have equal shares of the room, or a full server would keep no spare.
 """
 
@@ -15,6 +16,7 @@ from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.effects import Anchor
 
 Stamp = tuple[int, int, bool]
+SILENT_LOOKS = 3  # a giver offers at every look
 
 
 @dataclass
@@ -90,6 +92,7 @@ class Kept:
     texts: dict[str, tuple[str, int]] = field(default_factory=dict)
     spares: dict[str, Spare] = field(default_factory=dict)
     standing_by: frozenset[str] = frozenset()  # spares that were current as the generation began
+    silences: dict[str, int] = field(default_factory=dict)  # by giver: looks since its last offer
 
     def __len__(self) -> int:
         return sum(len(each.anchors) for each in self.samples.values())
@@ -130,6 +133,7 @@ class Kept:
 
     def answer(self, giver: str, offer: Mapping[str, Stamp]) -> list[str]:
         """Names the spares that are lacking, and drops that giver's which are out of date."""
+        self.silences.pop(giver, None)
         own = {x: each.stamp for x, each in self.spares.items() if each.giver == giver}
         self._drop_spares([x for x, stamp in own.items() if stamp[:1] != offer.get(x, ())[:1]])
         return [office for office, stamp in offer.items() if own.get(office) != stamp]
@@ -149,6 +153,16 @@ class Kept:
         for office in self.standing_by.intersection(offices) - self.offices:
             self.adopt(office, self.spares[office].sample)
             self._drop_spares([office])
+
+    def look_for_orphans(self, is_stopped: bool) -> None:
+        """A stopped job has no leader to call spares up, and a second death would lose them."""
+        givers = {each.giver for each in self.spares.values() if is_stopped}
+        self.silences = {giver: self.silences.get(giver, 0) + 1 for giver in givers}
+        for office, spare in self.spares.items():
+            is_orphan = self.silences.get(spare.giver, 0) > SILENT_LOOKS
+            if is_orphan and spare.sample.anchors and office not in self.offices:
+                self.adopt(office, spare.sample)
+                self._drop_spares([office])
 
     def evict_spare(self) -> Anchor | None:
         """Takes an anchor of the spare that has most, unless an original has more."""
