@@ -17,3 +17,5 @@
 **A bug of this fix.** The independent test of the core switched everything off for the night once the job had stopped. In the morning the model was handed over on its quickest office's score, though the other two had every answer wrong. A stopped job now keeps the length of its list, and waits until most of that many have scored. After a restart it waits 60 s for the rest. `test_a_stopped_job_is_not_judged_by_its_quickest_office_once_the_rest_are_off` shows it.
 
 **Another.** The independent test of the operator's tools gave `approve` during that scoring. It stood, though the scores then found recital. It now waits for them, and exits 2 if they put the model in doubt. `test_an_approval_overrides_no_finding_that_comes_after_it` shows it.
+
+**Two more, from the same tests.** In the morning the scoring began at the first bare majority, and whoever came during it was never asked. A stopped job that gathers its offices anew now has no latecomers. And a job that `submit` had left still promised a scoring. Both have their tests in `test_handover.py`.

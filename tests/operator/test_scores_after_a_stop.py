@@ -94,6 +94,7 @@ def test_submit_waits_for_the_scores_too_so_the_earlier_model_can_be_exported(tr
     stopped_before_its_scores(training)
     score_once_awaited(training, caplog)
     training.run("submit cluster job.toml")
+    training.status_once(lambda x: not x.ending)  # the servers have gone on to it, and listen again
     training.run("export cluster --job 1 --out tuned")
 
 

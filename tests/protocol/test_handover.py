@@ -26,7 +26,7 @@ from splitlap.protocol.lifecycle.commands import (
 from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict
 from splitlap.protocol.marks import Marks, OfficeMarks, Totals, entered
 from splitlap.protocol.status import Status
-from splitlap.protocol.tier_messages import Claim, Confirm
+from splitlap.protocol.tier_messages import Claim, Confirm, Scored
 from splitlap.server.committer import _save
 
 
@@ -199,6 +199,27 @@ def test_a_stopped_job_is_not_judged_by_the_first_office_that_returns(here, scor
     leader.directory.owners, leader.directory.scorers = at("server", here), set(here)
     leader.poll(1000)
     assert bool(leader.evaluator.scoring) == (here == "ab") and not leader.finished
+
+
+def test_an_office_that_comes_while_the_first_majority_scores_a_stopped_job_is_asked_too():
+    leader = leader_with(stopped_with_all_offices_away()[0].verdict.history, 2, "abc")
+    leader.note_stopped("awaits offices")
+    leader.directory.owners, leader.directory.scorers = at("server", "ab"), set("ab")
+    leader.poll(1000)
+    leader.from_shard("server", Claim("c", 0, replace(hello(), per_epoch=9, held_out=1)), 1001)
+    leader.from_shard("server", Confirm("c", 1), 1001)
+    for part in Scored(at(Sums(600, 300), "ab")), Scored():
+        leader.from_shard("server", part, 1002)
+    leader.poll(1002)
+    assert leader.evaluator.owing == {"c"} and not leader.finished
+
+
+def test_a_job_that_is_left_while_it_awaits_scorers_stays_withheld_and_promises_no_scoring():
+    stopped, job = stopped_with_all_offices_away()
+    called = apply(State(stopped, job), CallForScores())
+    by_one = replace(called, verdict=replace(called.verdict, is_doubted=False, is_unscored=False))
+    left = ended(State(by_one, job))
+    assert left.is_doubted and left.ending == "stopped" and "no `resume`" not in left.final.notice
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recovery keeps only the choice")

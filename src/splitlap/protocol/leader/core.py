@@ -327,6 +327,7 @@ class Leader(Core):
         self._late_scoring = scoring
         if scoring == "under way":  # the servers may have been off for long
             self._patience = LAST_RETURN_SECONDS
+        self.evaluator.open_list()
         self.request("stopped")
 
     def lift_stop(self) -> None:
@@ -563,6 +564,8 @@ class Leader(Core):
             self._halt("under way")
 
     def _halt(self, scoring: LateScoring) -> None:
+        if scoring == "awaits offices":
+            self.evaluator.open_list()
         if scoring != self._late_scoring:
             self._late_scoring = scoring
             self.emit(Halt(scoring))

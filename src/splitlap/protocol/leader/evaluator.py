@@ -79,7 +79,7 @@ class Evaluator:
         self._has_unkept = False  # scores that the commit record lacks
         self._is_void = False  # it is called off, or its checkpoint will never be committed
         self._late: set[str] = set()  # by rule 1
-        self._listed_at = measures.now
+        self._listed_at, self._is_list_open = measures.now, False
         self._catching_up = False  # at the end, offices that missed the start score the base
         self._caught_up: set[str] = set()  # who has been asked to
         self._has_retried_base = False
@@ -130,6 +130,10 @@ class Evaluator:
     def listed(self) -> set[str]:
         """Names the offices that are here, but for those who belong to the next scoring."""
         return self.directory.owners.keys() - self._late
+
+    def open_list(self) -> None:
+        """A stopped job that gathers its offices anew has no next scoring, and holds up nothing."""
+        self._is_list_open, self._late = True, set()
 
     def close_list(self) -> None:
         """Call it once all that follows from the end of a round has begun."""
@@ -285,7 +289,7 @@ class Evaluator:
         weights = latest.same_as or latest.number
         if was_away and all(each.checkpoint < weights for each in checks.get(client, ())):
             self._checking.arrived.add(client)
-        if self.scoring and self._is_late(client):
+        if self.scoring and not self._is_list_open and self._is_late(client):
             self._late.add(client)
         if texts and texts.split not in ("", splits.get(client)):
             self.history = replace(self.history, splits=splits | {client: texts.split})

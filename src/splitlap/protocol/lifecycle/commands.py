@@ -191,7 +191,7 @@ def _awaiting_scorers(commit: Commit) -> Commit:
 def ended(state: State) -> Commit:
     """Returns the last commit of a job that the cluster is to move on from."""
     if state.commit.final is not None:
-        return state.commit
+        return state.commit.without_late_scoring()
     if state.commit.orders.is_stopping:  # as when no server could load its model
         return state.commit.stopped(state.job)
     number = job_number(state.commit.job)
@@ -216,7 +216,7 @@ def _ordered(state: State, order: Order) -> Commit:
         case Approve():
             if commit.final is None or not commit.checkpoints:
                 raise UserError("the job has no finished model yet. Approve it when it has ended.")
-            if commit.late_scoring == "under way" and state.is_current:
+            if commit.late_scoring == "under way":
                 raise UserError("the offices have yet to score the model. Approve it after that.")
             if (model := commit.preferred) is None:
                 raise UserError("no checkpoint beat the base model. See `splitlap status`.")

@@ -23,6 +23,10 @@ UNSCORED = (
     "Its model is not handed over, since it is unchecked: no office has scored it. `resume` asks "
     "again. Or export it with --checkpoint, `evaluate` it, and `approve` it if it is good."
 )
+SCORED_BY_FEW = (
+    "Its model is not handed over, since too few offices had scored it when the next job began. "
+    "`resume` asks again. Or export it with --checkpoint, `evaluate` it, and `approve` it."
+)
 BEING_SCORED = (
     "All work is saved. The model is not handed over until the offices have scored it, which they "
     "are doing now. `export` waits for that."
@@ -297,6 +301,14 @@ class Commit(Struct, frozen=True, kw_only=True):
         if commit.is_doubted:
             final = replace(final, is_doubted=True, notice=notice)
         return replace(commit, final=final)
+
+    def without_late_scoring(self) -> "Commit":
+        """Gives that up, and keeps its model withheld."""
+        if not (self.final and self.final.scoring):
+            return self
+        verdict = self.verdict and replace(self.verdict, is_doubted=True, is_unscored=True)
+        final = replace(self.final, scoring=None, notice=SCORED_BY_FEW)
+        return replace(self, verdict=verdict, final=final)
 
     def resumed(self, now: float) -> "Commit":
         if self.final is None:
