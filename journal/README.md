@@ -6,6 +6,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 - [The main job's time to the release's quality](time-to-quality.md)
 - [The guards of 0.5.0](guards-of-0.5.md)
+- [The corner and the guards of 0.6.0](guards-of-0.6.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The main job through its faults, and 400 offices' answers](the-job-at-its-limits.md)
 - [The assistant's job at its real size](assistant-at-real-size.md)
@@ -108,6 +109,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 ## Passes, models and memory
 
 - [Idle cores under busy lanes](idle-cores.md)
+- [The calm pass](calm-pass.md)
 - [A real assistant's passes](an-assistants-passes.md)
 - [The adapter's products in bytes](pair-in-bytes.md)
 - [Making the step fit a larger adapter](larger-adapter.md)

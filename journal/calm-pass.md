@@ -56,7 +56,7 @@ These add up to more than the whole, so each is good to about a point.
 | Page faults a trip, before | 7,752 | 7,753 | 4,022 | 9,319 |
 | After | 139 | 418 | 350 | 599 |
 
-That is **3%** on the mean, and from 1 to 5%. The machine was quieter then, and the fetches gain most where neighbours take the cache and the memory's bandwidth.
+That is **3%** on the mean, and from 1 to 5%. The machine was quieter then, and the fetches probably gain most where neighbours take the cache and the memory's bandwidth. With AVX2 and rank 16 they gain nothing: see [the corner](guards-of-0.6.md#the-corner).
 
 ## The idle cores
 
@@ -83,4 +83,5 @@ In the next full run, the six servers whose hosts took at most 3% were idle for 
 
 At full size the 16 servers peaked at 15.5 to 17.5 GiB, where `plan` had listed 22 to 24 for that job. The budget of 7.8 is only for accepted work and checkpoints.
 A server has 2.2 GiB once it has loaded, 10 after a minute of trips, 13 once it has saved, and 16 while it saves again. At 12 GiB, about half was whole copies of the adapter and of checkpoints.
-Nothing was changed. The pool of buffers may keep a quarter more than its peak, and less slack might spare a gigabyte. But fresh memory cost 17 microseconds a page on these machines, and that trade could not be measured on one.
+One server of a small model, with a budget of 64 MiB, took in 400 light offices within 37 s. It grew from 510 MB to 643 and 640 in two runs, and then stayed there for two minutes. `plan` stated 741 and 735.
+So both are within what `plan` states, and nothing was changed. The pool of buffers may keep a quarter more than its peak, and less slack might spare a gigabyte. But fresh memory cost 17 microseconds a page on these machines, and that trade could not be measured on one.
