@@ -180,3 +180,13 @@ def test_the_others_take_offices_from_a_server_that_slows_down_in_the_last_scori
         return took
 
     assert seconds(2.5) < 1.6 * seconds(1)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the job's own ending comes first")
+def test_a_stop_keeps_its_deadline_if_it_comes_as_the_text_runs_out():
+    specs = tuple(OfficeSpec(f"client-{n}", 2, 8, rtt=6, compute=1) for n in range(3))
+    world = World(Scenario(job(batch=2), specs))
+    until(world, lambda: sum(world.referee.newest.record.steps.values()) == 6)
+    world.tier.stop_for_good()
+    if until(world, lambda: times(world, "finish")) > STOP_SECONDS + 5:
+        raise TimeoutError
