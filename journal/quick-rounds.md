@@ -33,6 +33,9 @@ With the exchange at 2.5 s and anchors at 1.3 trips, it gave the old rules 10.9 
 | **And anchors that may lag a version** | 4.4 to 4.5 | **2.7** |
 | The same tokens, as sixteen trips of half the length | | 2.2 to 2.3 |
 
+`benchmarks.studies.paced_round` checks that on sixteen real servers whose passes sleep, with 64 offices on shaped links. Its exchange is a sleep too, of the times above. Old and new ran alternately on four shared cores, for twelve steps of seven trips, with clean audits:
+**8.0, 8.0 and 7.8 s a step at 8f9c5fa7, and 3.6, 2.8 and 2.7 now.** The cause of the 3.6 was not found. In another run, one step in ten took 4 to 5 s, when a slow server had both an anchor and a trip.
+
 **Anchors took half of the step.** Beside an idle office, a round ran three at every server. That number had been chosen on two servers, and multiplied by the tier's size for no better reason than that each server could do as much.
 
 **A version waited for an office.** Servers kept graphs, so a step was a forward pass, the office's answer and a backward pass in a row. Now a trip's draft goes out in an earlier version, and the step waits only for its exact refresh. That costs a second forward pass, in time that was idle.
