@@ -12,6 +12,7 @@ from test_deployment import launcher, site  # noqa: F401
 from splitlap.cli.main import main
 from splitlap.operator.audit.folder import audit_folder
 from splitlap.operator.checkpoints import export_checkpoint, last_commit, load_checkpoint
+from splitlap.protocol.lifecycle.choice import pick
 
 SERVERS, OFFICES = ["s0", "s1"], ["a", "b", "c"]
 
@@ -90,12 +91,13 @@ def score_once_awaited(cluster, caplog):
     threading.Thread(target=release, daemon=True).start()
 
 
-def test_submit_waits_for_the_scores_too_so_the_earlier_model_can_be_exported(training, caplog):
+def test_submit_waits_for_the_scores_too_so_the_earlier_model_is_handed_over(training, caplog):
     stopped_before_its_scores(training)
     score_once_awaited(training, caplog)
     training.run("submit cluster job.toml")
-    training.status_once(lambda x: not x.ending)  # the servers have gone on to it, and listen again
-    training.run("export cluster --job 1 --out tuned")
+    earlier = last_commit(training.cluster, 1)
+    assert (earlier.ending, earlier.is_doubted) == ("stopped", False)
+    assert pick(earlier, None, "cluster") == earlier.newest
 
 
 @pytest.mark.parametrize("recites", [False, True])
