@@ -147,10 +147,13 @@ The facts of `many-answers`, on one server with `train.batch = 128`. Exports wer
 | | rounds | offices with every fact right | the office with 155 facts | all facts | prose's loss: at the start, after the main pass, at the end |
 |---|---|---|---|---|---|
 | pythia-14m, 48 offices | 2, the second of two offices | 46 | 62% | 85% | 4.31, 3.99, 4.07 |
+| SmolLM2-135M-Instruct, 16 offices | 1. A second, of the large office alone, was not waited for | 14, and one more with four of five | 59% | 72% | 3.271, 3.234, 3.248, on other opinions |
+
+The large office has two fifths and two thirds of these jobs' facts, where at full size four such have a quarter.
 
 ## What it costs, and what is left
 
-- **Prose pays.** A hasty round cost a fifth to a quarter of prose's gain, in these short jobs. Anchors that end at their whole weight cost a third less, and 12 points of the facts.
+- **Prose pays.** A hasty round cost a fifth to two fifths of prose's gain, in these short jobs. Anchors that end at their whole weight cost a third less, and 12 points of the facts.
 - A large office whose labels are mostly wrong sends eight passes, where one or two might have taught their rule.
 - If the tier loses its anchors' targets in the first half of a hasty round, the new ones hold prose where it then is.
 - **No model above 135M was tried, nor any rank above 16.** How high a rate large weights bear is from SmolLM2-135M alone.

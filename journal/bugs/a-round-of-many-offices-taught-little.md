@@ -8,4 +8,4 @@
 
 **Tests.** `test_a_round_of_many_pupils_has_many_steps_however_large_the_jobs_batch`, `test_an_answer_in_several_wordings_is_in_each_step_once`, and those with `hast` in their names.
 
-**Cost.** Seven times the steps for 400 offices, each with its exchange and its anchors. A fifth to a quarter of prose's gain in a short job.
+**Cost.** Seven times the steps for 400 offices, each with its exchange and its anchors. A fifth to two fifths of prose's gain in a short job.
