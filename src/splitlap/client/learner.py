@@ -245,6 +245,8 @@ class Learner:
         if has_chats and index not in self.snapshot.manifest.first_chats:
             return m.Recalled(seq)  # servers would take it for prose, and not bound its weight
         is_vouched = np.isin(text.owners, np.flatnonzero(chats.is_vouched))
+        if self.lessons.passes.are_bounded:  # a marked answer is learnt further, with no count
+            is_vouched[:] = False
         batch = _with(text.batch, text.feedback)
         input_ids, labels, opens, vouched = self._trimmed(batch, text.opens, is_vouched)
         output = self.block.run(self.shared, input_ids, opens, self.job.model.frozen_layers or None)

@@ -35,6 +35,7 @@ class Spent(Struct, frozen=True):
 class Passes:
     spare = UNBOUNDED  # that the office's terms allow beyond the job's epochs
     last_round = MOST_ROUNDS  # the job's
+    are_bounded = False  # by a policy or a consent
 
     def __init__(self, job_folder: Path | None = None, unrecorded: int = SHORT_LESSON) -> None:
         """`unrecorded` is the cost under rule 2."""

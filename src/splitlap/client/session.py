@@ -266,6 +266,7 @@ class Office:
         options, manifest = self.dialler.options, self.learner.snapshot.manifest
         passes = self.learner.lessons.passes
         passes.spare = spare_passes(self.settings, options.policy, options.folder)
+        passes.are_bounded = bool(options.policy.max_epochs or options.policy.require_consent)
         passes.last_round = self.settings.job.train.most_rounds
         if self._may_have_repeated and options.policy.max_epochs:  # so it cannot count its passes
             passes.spare = 0
