@@ -3,6 +3,7 @@
 import pytest
 
 from simulator.mixed import simulate_mixed
+from simulator.referee import Violation
 from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from simulator.world import World
 from splitlap.job import Train
@@ -35,3 +36,8 @@ def test_a_batch_that_shrinks_after_an_overfull_version_still_gets_its_slots(bef
     batching.close(before)
     batching.note_tally("server", Tally(done_before=2 * before, slots_wanted=99))
     assert batching.grant(batch, (), {"server": 1}) == {"server": batch}
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="a drain can pass its deadline")
+def test_a_drain_ends_in_time_whatever_else_happens():
+    assert simulate_mixed(176).status.ending
