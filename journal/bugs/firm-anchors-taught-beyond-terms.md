@@ -1,6 +1,6 @@
 # Anchors taught an office's answers beyond its terms
 
-**Found by** the independent test of answers, before any release had it. An office with `max_epochs = 33` had made 17 passes and was switched off. During another's rounds, the mean odds of its 24 answers rose from 0.83 to 0.96.
+**Found by** the independent test of answers, before any release had it. An office with `max_epochs = 33` had made 17 passes and was switched off. During another's rounds, the mean odds of its 24 answers rose from 0.86 to 0.96.
 
 **Cause.** [The hold to the first choice](../answers-of-the-gone.md). Once an answer is right, that choice is its label, so each such pass teaches it. None was counted.
 
