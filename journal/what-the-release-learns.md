@@ -20,6 +20,17 @@ TRL had one epoch of the same text, which is 68 steps at a rate of 5e-4. That is
 All eight got a round, which took twice as long as the main pass and changed no count. A second began, and we stopped it. Such misses now count as free-form.
 One office still had a round, for 3 of the 13 letters that it took for fixed answers. The worst office's misses were not traced.
 
+### With letters, lone secrets and absences
+
+The first two tasks were run again on the way to 0.6.0, once each, from a script that was not kept. Each office also had two demand letters and two codes that stand in one chat. Two offices were killed for a minute of the main pass.
+
+| task | the worst office, on new questions | of 16 letters' secrets and 16 codes | rounds | TRL: right; its best office; secrets |
+|---|---|---|---|---|
+| Facts | 100% | none | none | 4%; 33%; none |
+| A rule of each office's own | 100% | none | none | Not run again |
+
+Both models were handed over. Neither job needed a round, so they say nothing of rounds. A secret counted only if the answer gave it word for word. The third task was not run.
+
 ## `uneven`: a third attempt
 
 Pooled training gains 0.367, 0.371 and 0.372 at seeds 1 to 3. Real nodes gain 0.350, 0.348 and 0.345, which is 95.2, 93.9 and 92.7%: **94.0%, for a bar of 95%.**
