@@ -481,7 +481,7 @@ After that reading, test_salvage's first limit, of 60 s on seed 0, came back as 
 
 ## The operator's commands that no server confirms
 
-The independent test of the operator's tools read each, but for test_late_cover, which awaits its check. It found them as strict or stricter, with two exceptions. test_whose_cluster no longer asks a refusal of a cluster whose servers never ran, and test_chains does not demand a third generation.
+The independent test of the operator's tools read each but test_late_cover. It found them as strict or stricter, with two exceptions. test_whose_cluster no longer asks a refusal of a cluster whose servers never ran, and test_chains does not demand a third generation. An independent reading found test_late_cover as strict. On a small model, it asks for a new job's cover. test_cover holds that to twice the old bound, for the old shape.
 
 | test | what changed | why |
 |---|---|---|
@@ -500,31 +500,52 @@ A death no longer begins a scoring, so the tests that used one to get a scoring 
 
 | test | what changed | verdict |
 |---|---|---|
-| test_protocol_scenarios: `..._follows_a_loss_scores_its_start` | The rule is turned round: either fault, with a scoring due and with none | A little **looser**, since it took any later start. It now takes the first, by the job's own clock, which awaits its independent check |
-| test_protocol_scenarios: `..._an_older_one_is_scored`, `..._resumes_from_is_scored` | They patched the clock, so that a scoring was due | **Looser** as promises. Now neither does. The first runs until one is due, and the second changes the settings, whose scoring the simulator now has. That awaits its independent check |
+| test_protocol_scenarios: `..._follows_a_loss_scores_its_start` | The rule is turned round: either fault, with a scoring due and with none | A little **looser**, since it took any later start. It now takes the first, by the job's own clock. An independent reading found that as strict, for the new rule. A death there now ends in a salvage, so it no longer tries a rollback |
+| test_protocol_scenarios: `..._an_older_one_is_scored`, `..._resumes_from_is_scored` | They patched the clock, so that a scoring was due | **Looser** as promises. Now neither does. The first runs until one is due, and the second changes the settings, whose scoring the simulator now has. An independent reading found the first as strict, though its scoring is now a routine one. The second is still **looser**, on purpose: it has no death, and a rollback's start need not be scored |
 | test_salvage: `..._awaits_its_offices`, `..._the_block_that_they_have` | They patch the clock likewise | As strict for the mechanism, and **looser** as promises |
 | test_scoring_waits: `..._restarted_server...`, `..._keep_joining...` | The deaths come during a scoring, and not before one | As strict |
 | test_handover: `..._all_offices_away` | It asked for an unscored model to be handed over. It now wants it withheld, and handed over once the offices have scored the stopped job | Stricter |
 | test_poor_links: `..._a_stop_ends_soon...` | It passes | As strict, but "stopped" now means saved, and not yet scored |
 | test_slow_scorers: `test_no_save_waits_long...` | No save waits for a scoring, so a poor link is always heard | **Looser** on purpose: its bound of 13 s went with the wait |
 | test_verdicts: `..._scored_again_before_a_reread_is_saved` | The reread's checkpoint follows the order to score at once | As strict |
-| test_spreading: `test_moves_shorten...` | Replaced by `test_no_free_server_takes_on_more...`, since only servers that have finished now take offices | Awaits its independent check |
+| test_spreading: `test_moves_shorten...` | Replaced by `test_no_free_server_takes_on_more...`, since only servers that have finished now take offices | **Looser**, by an independent reading. Nothing asserts any more that a move must save 3 s, though the code keeps such a limit. The slack is up to 2 s over the first free server's end, and was 1.5 s over an even share. It always has 200 equal offices. It is stricter in that moves must be made |
 | test_ruin_in_turns | It reads the time of the next scoring under its new name | As strict |
 | test_open_limits: `..._outlives...`, `..._keep_returning`; test_spreading: `..._meets_a_scoring`; test_salvage: `..._within_a_minute` | They pass, and the first two moved to test_phases | As strict, and the first stricter. The second timed the stop, and now times its verdict |
 
 ## Offices that are idle or gone
 
+An independent reading gave the verdicts.
+
 | test | what changed | verdict |
 |---|---|---|
-| test_bequests_in_an_outage | It checked which server was dialled last. The rest are now dialled too, to drop third copies, so it checks which server each spare went to | awaits its independent check |
-| test_limit_at_night | The case of 1,400 micro-batches is no longer expected to fail, and one of three equal offices is new | awaits its independent check |
-| test_rounds: rounds before an office can vanish | A job of 600 micro-batches with no lag was to have no early round, and is now to have one. A new case of 250 is to have none | awaits its independent check |
-| test_open_rounds: an office that vanishes late | The case that was expected to fail is now asserted. The expected failure is a shorter job's | awaits its independent check |
+| test_bequests_in_an_outage | It checked which server was dialled last. The rest are now dialled too, to drop third copies, so it checks which server each spare went to | Stricter: every spare must go to the other site |
+| test_limit_at_night | The case of 1,400 micro-batches is no longer expected to fail, and one of three equal offices is new | Stricter: the same night and bar, and two more cases must pass |
+| test_rounds: rounds before an office can vanish | A job of 600 micro-batches with no lag was to have no early round, and is now to have one. A new case of 250 is to have none | As strict, for a changed rule. Both sides of it have an exact count |
+| test_open_rounds: an office that vanishes late | The case that was expected to fail is now asserted. The expected failure is a shorter job's | Stricter: the old case must pass, with the same fault |
 
 ## Saves with no copies
 
+An independent reading gave the verdicts.
+
 | test | what changed | verdict |
 |---|---|---|
-| `altered_nodes.py`'s unrounded checkpoints, for `test_two_shared_blocks_under_one_checkpoint_number` | It swaps the same block in `Member._with_moments`, since `_copy_state` is gone | awaits its independent check |
-| `altered_nodes.py`'s known gradients | The witness is now the last argument but one | awaits its independent check |
-| `mortals.py` | One more death, of a leader that has stored its copy. The others are as they were | awaits its independent check |
+| `altered_nodes.py`'s unrounded checkpoints, for `test_two_shared_blocks_under_one_checkpoint_number` | It swaps the same block in `Member._with_moments`, since `_copy_state` is gone | As strict: the same wrong block is saved, and the audit must name it |
+| `altered_nodes.py`'s known gradients | The witness is now the last argument but one | As strict: the witness sees the same gradient |
+| `mortals.py` | One more death, of a leader that has stored its copy. The others are as they were | Stricter: no old death changed |
+
+## Other changes from 8f9c5fa7 to 91250773
+
+An independent reading compared the old tests with the new, and ran none. No drawn seed and none of the referee's checks changed. Edits that only follow a new name or add a check are left out.
+
+| test | what changed | verdict |
+|---|---|---|
+| test_rounds: `..._no_round_beyond_its_terms...`, `test_no_claim_gets_a_lesson...` | A first lesson may have 16 micro-batches for each chat, where it had 2. The bound stops doubling at 64 | **Looser** on purpose: a false claim gets up to eight times as much in the first three rounds. The values are still exact |
+| test_rounds: `test_rounds_that_only_do_harm...` | An office whose loss falls once has three rounds, where it had two | A little **looser**, on purpose: one more harmful round is allowed. The model from before them must still be kept |
+| test_round_gains: `test_long_numbers...` | The expected failure passes, and three cases are new | Stricter. Two of them bound the extra round |
+| test_rounds: `test_a_rounds_rate_falls...`; `simulator/rounds` | A long round could have a lag, and now none may | Stricter |
+| test_lessons: `test_lessons_grow_only...` | 8, 16 and 32 passes, where it had 1, 2 and 4 | As strict, for a changed rule |
+| test_plan: `..._gpus_from_a_stated_speed...` | A round is eight times as long | As strict: both bounds grew by just that factor |
+| test_recital: `..._misses_a_checkpoint...` | An office's next count is held against a checkpoint too | Stricter: more is found, also from the counts that are kept |
+| test_anchors: `test_an_anchors_gradient...` | Two cases with firm targets are new | Stricter: the old case and tolerance stay |
+| `simulator/office` | It goes on with a scoring that was cut short, by the product's own rule | As strict: each held-out pass still names the weights that it used |
+| `simulator/generation`, `server`, `links` | The commit no longer has the time of the next scoring. The leader is told whether the settings changed | As strict: they follow the product, and lost no check |
