@@ -549,3 +549,9 @@ An independent reading compared the old tests with the new, and ran none. No dra
 | test_anchors: `test_an_anchors_gradient...` | Two cases with firm targets are new | Stricter: the old case and tolerance stay |
 | `simulator/office` | It goes on with a scoring that was cut short, by the product's own rule | As strict: each held-out pass still names the weights that it used |
 | `simulator/generation`, `server`, `links` | The commit no longer has the time of the next scoring. The leader is told whether the settings changed | As strict: they follow the product, and lost no check |
+
+## Two deaths in one generation
+
+| test | what changed | verdict |
+|---|---|---|
+| `mortals.py`, for `test_a_long_job_keeps_its_work_through_two_deaths_with_older_moments` | It failed in one of three runs side by side, with one salvage for two, and no work undone. A follower's death was armed while the leader's was still due, so both fell in one generation. Only a generation's own death is now armed. The deaths and the assertions are the same | awaits its independent check |

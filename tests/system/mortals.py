@@ -87,8 +87,8 @@ def start(words, then=main):
         """The changes are a step's last exchange, so one other server ends that step."""
         is_merge = self._shared_width is not None
         is_due = sizes is self._sizes and now["merges"] >= MERGES_A_LIFE
-        is_due = is_due and now["fate"] == next_death()
-        state.death = is_due and is_merge == now["leads"] and [IN_EXCHANGE, IN_MERGE][is_merge]
+        how = [IN_EXCHANGE, IN_MERGE][is_merge]  # never the next generation's death
+        state.death = is_due and is_merge == now["leads"] and how == now["fate"] and how
         try:
             return real(self, own, sizes, *more)
         finally:
