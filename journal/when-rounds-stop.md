@@ -34,6 +34,6 @@ Three offices had no round, and no letter asked for one. **The contradiction was
 
 - One more checkpoint is kept, from a round until the main pass goes on. The history has one more field, `lowest`.
 - Noisy labels that are vouched for keep lowering their loss as they are learnt by heart. One long lesson in vain used to end those. They may now go on to `train.rounds`. Two offices with 300 labels each, a fifth of them wrong, had two rounds in one run and all seven in another, in 102 s and 239 s. The old rules gave two. The exports were as good: 99 to 100 of 100 new questions.
-- [A run of long numbers](bugs/one-flat-round-ended-the-rounds.md) may rest on its way down, so an office that has gained and still has most wrong gets a second round in vain.
+- One flat round ends an office's rounds. [A run of long numbers](verdict-by-office.md) once went 1.46, 1.22, 1.23 and 1.18, and would stop at the third.
 - An office that falsely claims to be undone can end the rounds of one other, as a real contradiction would. Both are named.
 - If the lowest is handed over and was not the newest when it was scored, the ending has its held-out loss, and no score of a test folder.

@@ -9,3 +9,5 @@
 **Test.** `test_long_numbers_get_another_round_after_one_that_is_flat`. It was not run on real nodes.
 
 **Cost.** One more round for an office that gained once and then stays mostly wrong, as the loser of a contradiction may. The lowest is still handed over.
+
+**That fix was undone, so this is open.** Two offices that contradict each other also have most wrong, and got the second round too. `test_a_contradiction_is_named_and_holds_nobody_up` then ran nine rounds, and passed its time limit on a busy machine. The test above is expected to fail again.

@@ -8,8 +8,7 @@
 3. They also gain if the loss fell for more offices than it rose for. So no one office's claim ends
    the rounds of several.
 4. An office that has taught a whole lesson since the lowest, with no gain, wants no more. Offices
-   that contradict each other thus stop, and nothing has to detect that. But numbers rest on their
-   way down. So one that gained by a lesson, and still has most wrong, may have two in vain.
+   that contradict each other thus stop, and nothing has to detect that.
 
 See journal/when-rounds-stop.md.
 """
@@ -46,12 +45,7 @@ def taught_in_vain(checks: Checks, lowest: int) -> set[str]:
     if gains(checks, lowest, newest):
         return set()
     thens = {office: check_of(own, lowest) for office, own in checks.items()}
-    return {x for x, then in thens.items() if then and _has_tried(then, checks[x][-1])}
-
-
-def _has_tried(then: Check, now: Check) -> bool:
-    is_under_way = then.passes > 1 and then.taught.is_mostly_wrong and now.taught.is_mostly_wrong
-    return now.passes - then.passes >= (2 if is_under_way else 1)
+    return {x for x, then in thens.items() if then and checks[x][-1].passes > then.passes}
 
 
 def _pairs(checks: Checks, lowest: int, later: int) -> Pairs:
