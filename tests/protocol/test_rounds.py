@@ -219,7 +219,7 @@ def test_the_pupils_of_a_round_stay_for_an_office_whose_answers_they_undid(monke
     assert calls[-1]["generation"] == calls[-2]["generation"]
 
 
-@pytest.mark.parametrize(("falls", "count"), [(0, 1), (1, 3)])
+@pytest.mark.parametrize(("falls", "count"), [(0, 1), (1, 2)])
 def test_rounds_that_only_do_harm_leave_the_model_from_before_them(monkeypatch, falls, count):
     def count_right(kind, taught, *more):
         """Its loss falls in so many rounds, and no answer comes right."""
