@@ -235,7 +235,7 @@ def test_a_dealt_chat_is_read_back_as_it_was_written():
 def test_the_facts_of_a_matter_rate_nothing(name):
     facts = {"Restraining Order": "No", "Wrongful Dismissal": "Yes", "Corroborating": "Photos"}
     facts |= {"Goodwill": 0, "has_error": False, "failed": False, "Migrating": "Yes"}
-    assert read(PAIR | facts, name=name)[:2] == ([WRONG], [])
+    assert read(PAIR | facts | {"approved": True}, name=name)[:2] == ([WRONG], [])
     facts |= {"Bad Debt": "No", "Legal Aid Approved": "Yes", "Credit": "Bad"}
     assert read({"notes": LEASE} | facts, name=name)[:2] == ([LEASE], [])
     assert not read({"notes": LEASE, "Suitable for AI training": "No"}, name=name)[0]
@@ -529,16 +529,33 @@ def test_prose_and_answers_beside_a_note_are_named():
 
 
 @pytest.mark.parametrize("name", ["a.jsonl", "a.csv"])
-def test_a_verdict_in_any_words_holds_back_only_the_row_that_it_is_against(name):
-    verdicts = dict.fromkeys(["partner_agrees", "Verified?", "signedOffByLawyer", "keep"], True)
-    verdicts |= dict.fromkeys(["lawyer_objects", "answer is invalid", "notConfirmed"], False)
-    for field, praise in verdicts.items():
-        learnt, (reason,), _ = read(PAIR | {field: not praise}, name=name)
-        assert not learnt and reason.startswith(UNCLEAR), field
-        assert read(PAIR | {field: praise}, name=name)[:2] == ([WRONG], []), field
-    facts = dict.fromkeys(["pinned", "billable", "fee_agreed", "id_verified", "Trust"], False)
+def test_an_unread_yes_or_no_holds_its_row_back_until_the_office_rules_on_it(name):
+    values = True, False, "No.", "Nope", "disagree", "No - wrong date", "✗", {"sent": "no"}
+    for field in "partner_agrees", "would_send", "Verified (Y/N)", "is_rejected", "x7":
+        for mark in ({field: value} for value in values):
+            learnt, (reason,), _ = read(PAIR | mark, name=name)
+            assert not learnt and reason.startswith(f"{UNCLEAR}, `{field.lower()}"), mark
+            assert not read({"messages": [ASKED, said(WRONG, **mark)]}, name=name)[0], mark
+    mark = {"would_send": False}
+    assert read(PAIR | mark | {"approved": True}, name=name)[:2] == ([WRONG], [])
+    assert read(PAIR | mark | {"label": False}, name=name)[:2] == ([f"-{WRONG}"], [])
+    facts = {"pinned": True, "stream": False, "matter": "No. 44", "fee": "No-win deal", "room": 1}
     assert read(PAIR | facts, name=name)[:2] == ([WRONG], [])
     assert read({"notes": LEASE, "Disputed": "Yes"}, name=name)[:2] == ([LEASE], [])
+
+
+@pytest.mark.parametrize(
+    ("column", "values", "taught"),
+    [("x7", [0, 1, 1], 0), ("x7", ["", "x", ""], 2), ("x7", [0, 1, 2], 3), ("turn", [0, 1, 0], 3)],
+)
+def test_a_column_of_ticks_may_be_a_rating(column, values, taught):
+    assert len(read(*(PAIR | {column: x} for x in values), name="a.csv")[0]) == taught
+
+
+def test_a_front_ends_own_switches_rate_nothing():
+    export = open_webui(None) | {"shared": False}
+    export["chat"]["history"]["messages"]["again"]["favorite"] = True
+    assert read(export)[:2] == ([RIGHT], [])
 
 
 @pytest.mark.parametrize(
@@ -554,7 +571,11 @@ def test_a_verdict_in_any_words_holds_back_only_the_row_that_it_is_against(name)
         ("This isn\u2019t accurate.", "It is wrong to withhold wages."),
         ("Please rephrase.", "Please bring your passport."),
         ("The bot made up this case.", "The AI Act does not apply."),
-        ("Great answer!", "Great question! No reply is needed."),
+        ("Great answer!", "Great question! The buyer pays."),
+        ("Excellent work", "Incorrect. You must give four weeks' notice."),
+        ("Reviewed", "It is unclear, because the lease is silent on notice."),
+        ("Do not use this", "Ask your landlord for a surrender instead."),
+        ("Utter drivel", "Include details of your new address in a written notice."),
         ("Typo in the date.", "We can mend a typo in the deed."),
     ],
 )
@@ -573,19 +594,14 @@ def test_a_remark_does_not_correct_an_answer_that_opens_with_a_judgement():
     assert not read(row)[0]
 
 
-@pytest.mark.xfail(strict=True, reason="a remark can have the same words")
-def test_a_correction_that_opens_with_a_judgement_is_taught():
-    assert read(PAIR | {"correction": "Incorrect. You must give four weeks' notice."})[0]
-
-
 def test_one_judgement_may_correct_another():
     row = {"prompt": "Review this mail.", "completion": "Relevant", "correction": "Irrelevant"}
     assert read(row)[:2] == (["Irrelevant > Relevant"], [])
 
 
-@pytest.mark.xfail(strict=True, reason="a fact of the matter, such as `billable`, looks the same")
-def test_a_no_under_any_name_holds_its_row_back():
-    assert not read(PAIR | {"would_send": False})[0]
+@pytest.mark.xfail(strict=True, reason="a remark can have the same words")
+def test_a_correction_that_names_no_matter_is_taught():
+    assert read(PAIR | {"correction": "Great question! No reply is needed."})[0]
 
 
 @pytest.mark.xfail(strict=True, reason="the same words could be the answer")

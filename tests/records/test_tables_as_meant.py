@@ -144,7 +144,7 @@ def test_a_mailboxs_separator_may_be_bare_or_doubled(start):
 
 @pytest.mark.parametrize("column", ["Loss", "Training"])
 def test_a_tick_box_about_something_else_marks_no_bad_answer(column):
-    lines = f"Question,Answer,{column}\nWhat is the rent?,500,FALSE"
+    lines = f"Question,Answer,{column},Approved\nWhat is the rent?,500,FALSE,TRUE"
     assert read("a.csv", lines) == read("a.jsonl", json.dumps(PAIR)) + unread(column.lower())
 
 

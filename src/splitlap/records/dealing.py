@@ -17,8 +17,9 @@ from numpy.typing import NDArray
 from splitlap.errors import UserError
 from splitlap.records.contents import Contents, differences, stamps
 from splitlap.records.dealt_files import FILES, QUOTATIONS, SHARE, SHARES, SOURCES, DealtFiles
-from splitlap.records.document import Document, Text, Unusable, dealt_line
+from splitlap.records.document import Chat, Document, Text, Unusable, dealt_line
 from splitlap.records.edited_chats import answers
+from splitlap.records.exchanges import BadAnswers
 from splitlap.records.exclusions import IGNORE_FILE
 from splitlap.records.families import Families, digest_of
 from splitlap.records.folder import (
@@ -134,6 +135,16 @@ def _sent_back(owners: NDArray[np.int64], votes: dict[int, Counter[int]]) -> NDA
     return moved
 
 
+def _masked(line: bytes, judges: list[BadAnswers]) -> bytes:
+    """A share lacks the rows that were held back, so it must not teach what they speak against."""
+    if not judges:
+        return line
+    chat = msgspec.json.decode(line, type=Chat)
+    for each in judges:
+        chat = each.masked(chat)
+    return dealt_line(chat) if any(each.taught for each in chat.messages) else b""
+
+
 def _deal(
     deal: Deal, dealt: Path, ignore: Path, holders: dict[bytes, int]
 ) -> dict[str, set[bytes]]:
@@ -143,7 +154,8 @@ def _deal(
     """
     report, lengths, families = Report(), array("q"), Families()
     seen: dict[bytes, list[int]] = {}
-    rows = Rows()
+    rows, objected = Rows(), defaultdict[str, BadAnswers](BadAnswers)
+    chats = defaultdict[str, list[bytes]](list)
     held, quotations = defaultdict[str, set[bytes]](set), dict[bytes, str]()
 
     def note(file: str, mail: Mail) -> None:
@@ -155,6 +167,8 @@ def _deal(
         files, cores = list_files(Path(deal.data), report, ignore), len(os.sched_getaffinity(0))
         for file, _, document in read_listed(files, report, (), cores, note):
             if isinstance(document, Unusable):
+                if document.chat:
+                    objected[file].add(document.chat)
                 continue
             lines = lines_of(document.text) if isinstance(document, Text) else []
             held[file].update(
@@ -163,6 +177,7 @@ def _deal(
             digest = digest_of(document)
             if not isinstance(document, Text):
                 rows.add(file, digest, document)
+                chats[file].append(digest)
             if digest not in seen:
                 own = _digests(document) if holders else ()
                 seen[digest] = [holders[name] for name in own if name in holders]
@@ -191,9 +206,13 @@ def _deal(
             earlier.unlink()
         shares, names = [np.flatnonzero(owners == client) for client in range(clients)], [*seen]
         twice = rows.to_give_twice([names[each] for each in x] for x in shares)
+        judges = defaultdict[bytes, list[BadAnswers]](list)
+        for digest, bad in ((x, bad) for file, bad in objected.items() for x in chats[file]):
+            judges[digest].append(bad)
         for client, places in enumerate(shares):
             with replacing(dealt / f"client-{client}" / SHARE) as share:
                 for each in [*places, *(x for x in places if names[x] in twice)]:
-                    share.write(os.pread(scratch.fileno(), sizes[each], starts[each]))
+                    line = os.pread(scratch.fileno(), sizes[each], starts[each])
+                    share.write(_masked(line, judges[names[each]]))
     write_file(dealt / QUOTATIONS, msgspec.msgpack.encode(quotations))
     return dict(held)

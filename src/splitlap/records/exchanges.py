@@ -64,6 +64,10 @@ def exchanges(chat: Chat) -> Iterator[Exchange]:
                 yield Exchange(at, chat.messages[:at], message.correction, True)
 
 
+def as_bad(chat: Chat) -> Chat:
+    return Chat(tuple(replace(x, label=False) if x.learnt else x for x in chat.messages))
+
+
 class BadAnswers:
     """Those that are rated bad somewhere, and so are learnt as right ones nowhere.
 
@@ -81,6 +85,12 @@ class BadAnswers:
         for each in exchanges(chat):
             if each.label is False:
                 self._settings[_words(each)].add(_setting(each))
+
+    def masked(self, chat: Chat, but: int | None = None) -> Chat:
+        """Returns it with those as answers that are read but not learnt."""
+        bad = self.plain_in(chat) - {but}
+        said = (replace(x, weight=0) if at in bad else x for at, x in enumerate(chat.messages))
+        return replace(chat, messages=tuple(said))
 
     def plain_in(self, chat: Chat) -> set[int]:
         """The places at which it gives one of them as a plain answer."""

@@ -10,11 +10,13 @@ from typing import TypeVar
 
 from splitlap.errors import UserError
 from splitlap.host import is_mount
-from splitlap.records.document import LONGEST_DOCUMENT, Document, Text, Unusable, cut_text
+from splitlap.records.document import LONGEST_DOCUMENT, Chat, Document, Text, Unusable, cut_text
+from splitlap.records.exchanges import as_bad
 from splitlap.records.exclusions import Exclusions
-from splitlap.records.formats.found import CHECK, Mail, damage
+from splitlap.records.formats.found import CHECK, Mail, Numbered, damage
 from splitlap.records.formats.readers import FORMATS
 from splitlap.records.formats.threads import Threads
+from splitlap.records.layouts import BAD_ANSWER
 from splitlap.records.report import NoUsableText, Report
 from splitlap.records.workers import Workers
 from splitlap.text import printable
@@ -93,8 +95,8 @@ def _read(
     on_mail: Callable[[str, Mail], object] = lambda _name, _mail: None,
 ) -> Generator[T, None, None]:
     threads = Threads()
-    names: dict[str, None] = {}
-    quoting = set()
+    paths, quoting = dict[str, Path](), set[str]()
+    numbered, raters = dict[str, Path](), dict[str, str]()  # the file that rates each id
 
     def take(name: str, place: str | None, found: Document | Unusable) -> Iterator[T]:
         try:
@@ -104,13 +106,23 @@ def _read(
                 yield prepared
         except Unusable as problem:
             report.skip(name, str(problem), place)
-            if skipped and (problem.cells or str(problem).endswith(CHECK)):
+            if skipped and (problem.cells or problem.chat or str(problem).endswith(CHECK)):
                 yield skipped(name, place, problem)
 
-    with closing(Workers(columns, cores).read(listed)) as files:
+    def noted() -> Iterator[tuple[str, Path]]:
+        for name, path in listed:
+            paths[name] = path
+            yield name, path
+
+    with closing(Workers(columns, cores).read(noted())) as files:
         for name, results in files:
-            names[name] = None
             for place, found in results:
+                if isinstance(found, Numbered):
+                    if found.is_rating:
+                        raters |= dict.fromkeys(found.ids, name)
+                    else:
+                        numbered[name] = paths[name]
+                    continue
                 if not isinstance(found, Mail):
                     yield from take(name, place, found)
                     continue
@@ -121,9 +133,26 @@ def _read(
                 quoting.add(name)
     for name, quotation in threads.unsaid():
         yield from take(name, "a quoted message", quotation)
-    for name in names:
+    for placed in _rated_by_id(numbered, raters, columns) if raters else ():
+        yield from take(*placed)
+    for name in paths:
         if name not in report.read and name not in report.skipped:
             report.skip(name, ONLY_QUOTES if name in quoting else NO_TEXT)
+
+
+def _rated_by_id(
+    files: dict[str, Path], raters: dict[str, str], columns: Sequence[str]
+) -> Iterator[Placed]:
+    """Reads these files again, for the chats whose ids have turned out to be rated."""
+    rater = None
+    with closing(Workers(columns, 1).read(files.items())) as read:
+        for name, (place, found) in ((name, x) for name, results in read for x in results):
+            if rater and isinstance(found, Chat):
+                problem = Unusable(f"{BAD_ANSWER}: {rater} has a rating of its id")
+                problem.chat = as_bad(found)
+                yield name, place, problem
+            ids = sorted(found.ids & raters.keys()) if isinstance(found, Numbered) else []
+            rater = raters[ids[0]] if ids else None
 
 
 def _within_limit(found: Document | Unusable) -> Iterator[Document]:

@@ -21,6 +21,7 @@ QUOTATION = re.compile(r"^> ?", re.MULTILINE)
 RATINGS = "thumbs_up", "feedback"  # of a message
 OUTLIVED = "do_not_train"
 RATED_BRANCHES = "\0rated branches"  # no file's own field
+EXPORTED = "\0exported"  # marks a front end's chat, all of whose ratings are known
 NOT_THE_JSON = "is LibreChat's export with no ratings and no order; export the chat as JSON instead"
 NO_RATED = "rates a message that its chat does not have; export it again"
 
@@ -214,11 +215,12 @@ def _branch(turns: list[Object], last: Any = None) -> Object:
             others = [name for name in by_id if name not in shown]
             rated = (name for name in others if any(map(by_id[name].get, RATINGS)))
             return {
+                EXPORTED: True,
                 "messages": [*shown.values()],
                 "other branches": len(others) or None,
                 RATED_BRANCHES: [[*_leading_to(x, by_id, parent).values()] for x in rated],
             }
-    return {"messages": turns}
+    return {EXPORTED: True, "messages": turns}
 
 
 def _leading_to(last: str, by_id: dict[str, Object], parent: str) -> dict[str, Object]:

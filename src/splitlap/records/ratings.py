@@ -6,7 +6,7 @@ is a thumb up in one file, and one star in the next.
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from enum import Enum, auto
 from functools import lru_cache
 from typing import Any, NamedTuple
@@ -46,8 +46,6 @@ class Kind(Enum):
     SUSPECT = auto()  # may be a rating, whatever it holds
     SUSPECT_SWITCH = auto()  # may be one, if it holds a yes or a no
     SUSPECT_FLAG = auto()  # likewise, but beside a note it is a fact of the matter
-    ASSENT = auto()  # such a flag, of which only a no may be against the answer
-    DISSENT = auto()  # or only a yes
     STATE = auto()  # most often about something else
     OTHER = auto()
 
@@ -63,23 +61,10 @@ FLAG_KINDS = {  # what true and false mean
     Kind.OBJECTION: (Rating.OFF, Rating.PLAIN),
     Kind.SWITCH: (Rating.PLAIN, Rating.OFF),
 }
-FACTS_OF_A_NOTE = {Kind.SUSPECT_FLAG: (0, 1), Kind.ASSENT: (0,), Kind.DISSENT: (1,)}
-HELD_BY = FACTS_OF_A_NOTE | {Kind.SUSPECT_SWITCH: (0, 1)}  # the flags that hold a row back
 AGAINST = {Rating.BAD, Rating.DOUBTED, Rating.OFF}
 WHOSE, ANSWER = "(?:user|human|overall|final|my)?", "(?:answer|response|reply)"
 IS = f"{WHOSE}{ANSWER}?(?:is|was)?"
 LEARNING = "(?:train|learn|fine.?tune?)(?:ing)?(?:on)?"
-JUDGE = "partner|lawyer|attorney|solicitor|reviewer|supervisor|expert|human|qa|qc|sme"
-ABOUT = rf"(?:{JUDGE}|{ANSWER}|is|was|by|[\W_])*"
-FOR = (
-    "(?:agree|concur|confirm|endorse|validate|verifie|clear|check)(?:e?d|s)?|checks.?out|valid"
-    "|vetted|sign(?:ed)?.?off|keep|used|sound|safe|happy|pleased|reliable|trust(?:ed|worthy)|true"
-    "|truthful|ok(?:ay)?|relevant|grounded|solved|fits|makes.?sense|qa|qc"
-)
-CONTRA = (
-    "(?:object|dispute|challenge|complain|discard)(?:e?d|s)?|false|harmful|nonsense|misleading"
-    "|needs.?(?:re)?work"
-)
 # Whole names, without what parts their words.
 KNOWN = {
     f"{WHOSE}(?:{ANSWER}|star|quality|feedback)?(?:rating|score|feedback|quality)": Kind.SCALE,
@@ -112,15 +97,15 @@ SUSPECTED = {
     r"(?<![a-z])(?:is|was|has|not|un)?(?:rated|like|voted?|stars|grade|reward|rank|reaction|kto)s?"
     r"(?![a-z])": Kind.SUSPECT,
     rf"(?:(?<![a-z])|for){LEARNING}(?![a-z])": Kind.SUSPECT_SWITCH,
-    # A verdict with no subject but the answer or its judge. In `fee_agreed` it is a fact.
-    rf"\A{ABOUT}(?:{FOR}){ABOUT}\Z": Kind.ASSENT,
-    rf"\A{ABOUT}(?:(?:not?|un|i[nr]|dis)[\W_]?(?:{FOR})|{CONTRA}){ABOUT}\Z": Kind.DISSENT,
     r"wrong(?!ful)|bad(?![go])|good(?!s|will)|error|mistake|poor|usable|useless|outdated|approved"
-    r"|accepted|(?<![a-z])(?:is|has)?(?:pass(?:ed)?|invalid|fix)\Z": Kind.SUSPECT_FLAG,
+    r"|accepted|agrees|verified|(?<![a-z])(?:is|has)?(?:pass(?:ed)?|invalid|fix)\Z": (
+        Kind.SUSPECT_FLAG
+    ),
     r"status|verdict|review|evaluation|judge?ment|rejected": Kind.STATE,
 }
 # An object of another name, such as `toxicity`, may turn round what its `label` means.
 HOLDERS = re.compile(r"meta(?:data)?|extra(?:_info)?|info|data|annotations?|user|human|\(outer\)")
+COUNTERS = r"(?:id|idx|index|no|number|count|turn|version|temperature)\Z"
 EXPLICIT = "label", "kto_tag"  # one that is true settles a score or a remark beside it
 ROW_WEIGHTS = "weight", "train", "loss_weight", "sample_weight"
 # A table's `loss` or `training` may be about something else.
@@ -139,6 +124,8 @@ FLAGS |= dict.fromkeys("✓✔☑✅", True) | dict.fromkeys(CROSSES, False)
 # As Excel writes them in other languages.
 FLAGS |= dict.fromkeys(["wahr", "vrai", "verdadero", "verdadeiro", "vero", "waar", "prawda"], True)
 FLAGS |= dict.fromkeys(["falsch", "faux", "falso", "onwaar", "fałsz"], False)
+TICKS = {"0", "1", "-1", "0.0", "1.0", "-1.0", "x"}  # flags, or else counts and classes
+OPENING = re.compile(r"(\w+)(?:\Z|\s*[-,.;:!(\u2013\u2014](?!\s*\d|\w))")  # not of "No. 4"
 NOTHING = {"null", "nan", "n/a", "-", "--", "\u2013", "\u2014"}
 NUMBER = re.compile(r"[-+]?\d*[.,]?\d+")
 
@@ -175,7 +162,7 @@ def correction_in(fields: Row, answer: str) -> Any:
 
 
 def unclear(field: str) -> Unusable:
-    cure = "name it `label` and write true or false there, or rename it if it rates nothing"
+    cure = "write true or false under `label`, or under `approved` for a plain answer, or delete it"
     if kind_of(field) is Kind.CORRECTION:
         cure = "it reads as a remark, so empty it, or give both answers as `chosen` and `rejected`"
     return Unusable(f"{UNCLEAR}, `{field[:60]}`; {cure}")
@@ -196,10 +183,32 @@ def marks(fields: Row, answer: str = "", depth: int = 0) -> Iterator[Mark]:
             yield Mark(field, rating)
 
 
+def is_verdict(value: Any) -> bool:
+    """A yes or a no, perhaps with its reason. Under a name that is not known, either may be bad."""
+    word = _word(value)
+    word = found[1] if (found := OPENING.match(word)) else word
+    return word in FLAGS or bool(re.fullmatch(r"nope|yep|(?:dis)?agree[ds]?", word))
+
+
+def tick_columns(rows: Sequence[Row]) -> set[str]:
+    """Those that divide the rows by 0 and 1, or by a tick and none."""
+    names = {name for row in rows for name in row if not re.search(COUNTERS, name)}
+    values = {name: {_word(row.get(name)) for row in rows} for name in names}
+    return {
+        name for name, own in values.items() if 1 < len(own) < len(rows) and own <= {*TICKS, ""}
+    }
+
+
+def is_ruled_on(fields: Row) -> bool:
+    """Whether the row says in so many words that its answer is to be given."""
+    plain = (kind_of(x.field) for x in marks(fields) if x.rating is Rating.PLAIN)
+    return any(kind in (Kind.VOUCHING, Kind.SIGN_OFF, Kind.SWITCH) for kind in plain)
+
+
 def may_rate_a_note(name: str, value: Any) -> bool:
     """A case list has such columns as Bad Debt, and such values as "Bad"."""
     is_word = isinstance(value, str) and _word(value) in ("bad", "wrong", "incorrect")
-    return kind_of(name) not in FACTS_OF_A_NOTE and not (is_word and kind_of(name) is Kind.OTHER)
+    return kind_of(name) is not Kind.SUSPECT_FLAG and not (is_word and kind_of(name) is Kind.OTHER)
 
 
 @lru_cache(maxsize=1024)
@@ -252,8 +261,8 @@ def _correction(value: Any, answer: str) -> Rating:
         if given is None:
             return Rating.UNCLEAR
         return Rating.PLAIN if given == _number(word) else Rating.BAD
-    is_verdict = PRAISE.fullmatch(word) or BLAME.fullmatch(word)
-    return Rating.UNCLEAR if is_verdict or is_remark(word, _word(answer)) else Rating.BAD
+    is_rating = PRAISE.fullmatch(word) or BLAME.fullmatch(word) or re.fullmatch(r"x|n\.?a\.?", word)
+    return Rating.UNCLEAR if is_rating or is_remark(word, _word(answer)) else Rating.BAD
 
 
 def _beside(answer: str, kind: Kind, word: str) -> Rating:
@@ -273,7 +282,7 @@ def _rating(kind: Kind, word: str) -> Rating:
     if word in NOTHING or word == "none":
         return Rating.PLAIN if kind in FLAG_KINDS else Rating.NONE
     if kind not in FLAG_KINDS:
-        is_held = kind in HELD_BY and (number in HELD_BY[kind] or word == "x" or word in CROSSES)
+        is_held = kind in (Kind.SUSPECT_FLAG, Kind.SUSPECT_SWITCH) and word in TICKS | FLAGS.keys()
         if kind in (Kind.MASK, Kind.SUSPECT) or is_held:
             return Rating.UNCLEAR
         is_blamed = BLAME.fullmatch(word) or (leaning is False and kind is not Kind.OTHER)

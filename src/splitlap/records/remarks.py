@@ -1,55 +1,33 @@
-"""Tells a remark on an answer from an answer, by its grammar. A remark has no subject of its own.
+"""Tells a remark on an answer from a better answer: its words speak of the answer, not the matter.
 
-It judges the answer, says what that did or should do, or tells its writer how to write.
+See journal/bugs/remarks-and-verdicts-in-other-words.md.
 """
 
 import re
+from functools import cache
+from pathlib import Path
 
-# With no other word, these say only that there is nothing to correct.
-EMPTY = re.compile(
-    r"\b(?:n\W?a|nil|none|not?|ok(?:ay)?|fine|good|correct(?:ions?)?|right|same|agreed?|approved"
-    r"|(?:un)?change[ds]?|errors?|issues?|needed|required|necessary|applicable|tb[acd]|x|lgtm|see"
-    r"|above|below|looks|seems|all|answer|the|this|that|it|is|are|as|to|me)\b|\W"
-)
-PART = (
-    r"(?:answer|response|reply|advice|tone|wording|sentence|paragraph|line|bit|citation|caveat"
-    r"|disclaimer|example|detail|jargon|english|point|opening|ending)s?\b"
-)
-IT = rf"(?:(?:this|that|it|(?:\w+ ){{,2}}{PART})(?:'s| is| was| seems)?(?:n't)? )?"
-VERY = (
-    r"(?:(?:not|a bit|a little|way|far|much|very|quite|mostly|partly|half|overly|rather|totally"
-    r"|completely|slightly|factually|just|still|sounds|looks|seems) )*"
-)
-JUDGED = (
-    r"(?:wrong|(?:in)?correct|(?:in)?accurate|(?:in)?complete|(?:ir)?relevant|(?:un)?helpful"
-    r"|misleading|out.?(?:of.)?dated?|(?:un)?clear|vague|confusing|wordy|verbose|rude|blunt|harsh"
-    r"|curt|robotic|condescending|(?:in)?formal|(?:un)?sure|nonsense|made.up|perfect|great|nice"
-    r"|excellent|spot on|fine|good|right|poor|bad|dangerous|off|cautious|confident)"
-)
-SAY = (
-    r"(?:say|mention|cite|quote|explain|answer|address|ask|warn|refer|read|promise|advise|state"
-    r"|give (?:\w+ )?advice)"
-)
-EDIT = r"(?:add|remove|delete|drop|cut|fix|change|update|include|use|avoid|skip|needs?|lacks?)"
-FORMS = (
-    rf"{IT}{VERY}{JUDGED}(?:\W*$|[,.;:!]| [-\u2013\u2014]| (?:but|for|about|since|because|{PART}))",
-    rf"{IT}{VERY}too (?!late|early|soon|few|many|old|young)\w+",
-    r"(?:wrong|incorrect|outdated|made.up)(?: (?!is|are)\w+){1,2}(?:\W*$|[,;:])",
-    rf"{IT}(?:forg[eo]ts?|miss(?:e[sd]|ing the)|omit(?:s|ted)|ignore[sd]|le(?:ft|aves) out) ",
-    rf"{IT}(?:should|ought to|needs to|do(?:es)?|did|fail(?:s|ed) to)(?:n't| not)? (?:have )?{SAY}",
-    r"(?:should|could)(?:n't)? (?!(?:your?|s?he|they|we|it|the|there|an?|any|\w+ be)\b)",
-    r"(?:cites|quotes|says|lacks|reads) (?!(?:are|is|must|for|of)\b)",
-    rf"(?:please )?(?:never {SAY}|{EDIT} (?:\w+ ){{,2}}{PART}|(?:mention|fix) the\b)",
-    r"(?:please )?(?:be (?:more|less)|(?:make|keep) it \w+er)\b",
-    r"(?:please )?(?:re(?:phrase|word|write|do)|shorten|soften|simplify|clarify)\b",
-    r"hallucinat|typos?\b|spelling (?:mistake|error)|the (?:ai|(?:chat)?bot|llm) (?!act\b)",
-    r"(?:i|we) (?:would )?(?:not|never) say this",
-    rf"{SAY} .* instead\b",
-)
-REMARK, JUDGEMENT = re.compile("|".join(FORMS)), re.compile(rf"{IT}{VERY}{JUDGED}\W*")
+WEIGHTS = Path(__file__).with_name("remark_words.txt")
 
 
 def is_remark(text: str, answer: str) -> bool:
-    """Takes both in lower case. Where the answer is only a judgement, so may the better one be."""
-    text, answer = (each.replace("\u2019", "'") for each in (text, answer))
-    return not EMPTY.sub("", text) or bool(REMARK.match(text) and not JUDGEMENT.fullmatch(answer))
+    """An edit of the answer is none, whatever its words."""
+    new, old = _spelling(text), _spelling(answer)
+    if 2 * len(new & old) > max(len(new), len(old)):
+        return False
+    words = words_of(text)
+    return not words or sum(_weights().get(word, 0) for word in words) > 0
+
+
+def words_of(text: str) -> list[str]:
+    return re.findall(r"[^\W\d_]+|0", re.sub(r"\d+", "0", text.lower()))
+
+
+def _spelling(text: str) -> set[str]:
+    return {text[at : at + 3] for at in range(len(text) - 2)}
+
+
+@cache
+def _weights() -> dict[str, int]:
+    lines = (x.split() for x in WEIGHTS.read_text("utf-8").splitlines() if not x.startswith("#"))
+    return {word: int(weight) for weight, *words in lines for word in words}

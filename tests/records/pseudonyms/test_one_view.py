@@ -7,8 +7,11 @@ import pytest
 from snapshots import open_snapshot
 
 from splitlap.job import Job, Train
+from splitlap.records.dealing import Deal, dealt_folders
 from splitlap.records.document import Chat, Message, strings, with_strings
+from splitlap.records.folder import read_documents
 from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
+from splitlap.records.report import Report
 
 BORN, UNSURE = "14 March 1982", "That is not on the file."
 
@@ -151,11 +154,29 @@ def test_a_mark_on_one_case_holds_for_no_other_documents(office):
     assert len(office.texts(office.prepare(rows, KEEP_NAMES))) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows are not joined by number")
-def test_a_rating_in_another_file_holds_back_the_answer_of_its_number(office, tagged):
+@pytest.mark.parametrize("name", ["a.csv", "z.csv"])
+@pytest.mark.parametrize(
+    "table",
+    [
+        "id,rating\n7,bad\n8,good",
+        "id,Message ID,stars\n8,7,1",
+        "id,helpful,comment\n7,no,It gave us the wrong day\n8,yes,That was what we needed",
+    ],
+)
+def test_a_rating_in_another_file_holds_back_the_answer_of_its_id(office, name, table):
     rows = [{"id": n, "prompt": f"When is reply {n} due?", "completion": "Soon."} for n in (7, 8)]
-    (office.write(rows) / "ratings.csv").write_text("id,rating\n7,bad\n")
+    (office.write(rows) / name).write_text(table)
     snapshot = office.prepare(rows, KEEP_NAMES)
-    if "ratings.csv" not in snapshot.report.skipped:
-        pytest.fail("the file is not named")
-    assert "reply 7" not in shown(office, snapshot)
+    assert "reply 7" not in shown(office, snapshot) and "reply 8" in shown(office, snapshot)
+    assert f"{name} has a rating of its id" in str(snapshot.report)
+
+
+def test_a_dealt_corpus_obeys_the_rows_that_are_held_back(tmp_path):
+    rows = [{"id": n, "prompt": f"Is {n} due?", "completion": "Soon."} for n in (6, 7, 8)]
+    rows.append(rows[0] | {"id": 9, "would_send": False})
+    (data := tmp_path / "data").mkdir()
+    (data / "log.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    (data / "ratings.csv").write_text("id,rating\n7,bad")
+    (folder,) = dealt_folders(Deal(str(data), 1, 0), tmp_path / "out", tmp_path, None).values()
+    dealt = read_documents(folder, Report(), lambda chat: chat.messages[0].content)
+    assert [*dealt] == ["Is 8 due?"]

@@ -1,18 +1,18 @@
 """What the report says of a file's rows, beside the rows that are skipped.
 
 A field counts as read only if its text is found in the chat, or if it is a mark that was obeyed.
-So a new layout cannot drop one in silence.
+So a new layout cannot drop one in silence, and any other yes or no is known to be unread.
 """
 
-from collections.abc import Container, Iterator
+import re
+from collections.abc import Container, Iterator, Sequence
+from contextlib import suppress
 from typing import Any
-
-from msgspec.structs import replace
 
 from splitlap.records import layouts
 from splitlap.records.document import Chat, Unusable, strings, tidy
 from splitlap.records.excerpts import EXCERPTS, TEXTS, TITLES
-from splitlap.records.exchanges import BadAnswers
+from splitlap.records.exchanges import BadAnswers, as_bad
 from splitlap.records.fields import (
     Row,
     first_of,
@@ -23,8 +23,21 @@ from splitlap.records.fields import (
     unpacked,
     with_inner,
 )
-from splitlap.records.formats.found import CHECK
-from splitlap.records.ratings import ROW_WEIGHTS, WEIGHTS, Rating, marks, weights_in
+from splitlap.records.formats.found import CHECK, Numbered
+from splitlap.records.front_ends import EXPORTED
+from splitlap.records.ratings import (
+    ROW_WEIGHTS,
+    WEIGHTS,
+    Rating,
+    is_against,
+    is_ruled_on,
+    is_verdict,
+    marks,
+    may_rate_a_note,
+    tick_columns,
+    unclear,
+    weights_in,
+)
 
 MOST_NAMED = 100
 REJECTED = (
@@ -36,35 +49,45 @@ UNREAD = "has fields that are not read:"
 TOOLS = "tools", "functions"
 FRAMES = {"role", "from", "type", "tool_calls", "function_call", "enable_thinking", "masked"}
 WORDS = {*layouts.CONTENTS, *TEXTS, *TITLES, "doc_id", "tool_call_id"}
+# A yes or no in these is about a request, a list of chats or a source, and never about an answer.
+NO_RATINGS = {"stream", "stream_options", "store", "logprobs", "parallel_tool_calls", "pinned"}
+NO_RATINGS |= {"archived", "response_format", layouts.SETTINGS, layouts.OUTER, *EXCERPTS}
+# The names of ids, from those of one answer to those of a whole chat.
+IDS = "message|msg|answer|response|reply|completion", "chat|conversation|row|question|run", ""
 
 
 class ChatFile:
-    def __init__(self) -> None:
+    def __init__(self, first_rows: Sequence[Row]) -> None:
+        self._ticked = tick_columns([named(row) for row in first_rows])
         self._unread: dict[str, None] = {}
         self._rated_bad = BadAnswers()
 
     def note(self, row: Row, problem: Unusable) -> Unusable:
         """A log with a row for each turn repeats a bad answer in its other rows, unrated."""
         if str(problem).startswith((*layouts.NOT_TO_LEARN, RATED_BAD)):
-            problem.chat = layouts.objected(row)
+            problem.chat = problem.chat or layouts.objected(row)
             self._rated_bad.add(problem.chat)
         return problem
 
-    def take(self, row: Row, chat: Chat) -> Iterator[Chat | Unusable]:
+    def take(self, row: Row, chat: Chat) -> Iterator[Chat | Numbered | Unusable]:
         """Yields the chat as it is to be learnt, and then what was left out of it."""
         fields, said = named(row), "\n".join(_as_written(chat))
+        unread = [*_unread(fields, said)]
+        verdicts = (x for x, value in unread if x in self._ticked or _has_verdict(x, value))
+        is_plain = EXPORTED not in fields and any(each.learnt for each in chat.messages)
+        if is_plain and (name := next(verdicts, None)) and not is_ruled_on(fields):
+            (problem := unclear(name)).chat = as_bad(chat)
+            raise problem
         if len(self._unread) <= MOST_NAMED:
-            self._unread |= dict.fromkeys(_unread(fields, said))
-        repeated = self._rated_bad.plain_in(chat) - {len(chat.messages) - 1}
-        messages = tuple(
-            replace(x, weight=0) if at in repeated else x for at, x in enumerate(chat.messages)
-        )
-        yield replace(chat, messages=messages)
-        if layouts.has_rejected(row) and not messages[-1].correction:
+            self._unread |= dict.fromkeys(x.removeprefix(f"{layouts.OUTER}.") for x, _ in unread)
+        if ids := [x for each in (fields, *_answers(fields)) for x in _ids(each)]:
+            yield Numbered(frozenset(ids))
+        yield (taught := self._rated_bad.masked(chat, but=len(chat.messages) - 1))
+        if layouts.has_rejected(row) and not chat.messages[-1].correction:
             yield Unusable(REJECTED)
         self._rated_bad.add(chat)
-        bad = sum(each.label is False for each in messages)
-        if repeated or sum(map(layouts.is_rated_bad, _answers(fields))) > bad:
+        bad = sum(each.label is False for each in chat.messages)
+        if taught != chat or sum(map(layouts.is_rated_bad, _answers(fields))) > bad:
             yield self.note(row, Unusable(RATED_BAD))
 
     def note_prose(self, row: Row, text: str, known: Container[str]) -> None:
@@ -82,6 +105,33 @@ class ChatFile:
             yield Unusable(f"{UNREAD} {', '.join(names[:MOST_NAMED])}{more}{CHECK}")
 
 
+def rating_by_id(row: Row) -> Iterator[Numbered]:
+    """Takes a row that has no answer of its own. What may be against one counts too."""
+    if ids := _ids(fields := named(row)):
+        with suppress(Unusable):
+            if not is_against({name: x for name, x in fields.items() if may_rate_a_note(name, x)}):
+                return
+        yield Numbered(frozenset(ids[:1]), is_rating=True)
+
+
+def _ids(fields: Row) -> list[str]:
+    own = [x for each in with_inner(fields, layouts.CONTENTS) for x in each.items()]
+    own = [(name, x) for name, x in own if name.endswith("id") and is_filled(x)]
+    return [
+        str(x) for whose in IDS for name, x in own if re.fullmatch(f"({whose})[ _.-]?(uu)?id", name)
+    ]
+
+
+def _has_verdict(path: str, value: Any) -> bool:
+    if not NO_RATINGS.isdisjoint(names := path.split(".")) or names[-1] in WORDS:
+        return False
+    if isinstance(value, dict):
+        return any(_has_verdict(*each) for each in named(value).items())
+    if isinstance(value, list):
+        return any(_has_verdict("", each) for each in value)
+    return is_verdict(value)
+
+
 def _as_written(chat: Chat) -> Iterator[str]:
     yield from (text for _, text in strings(chat))
     for each in (*chat.messages, *(x.correction for x in chat.messages if x.correction)):
@@ -96,23 +146,23 @@ def _answers(fields: Row) -> Iterator[Row]:
                 yield named(turn)
 
 
-def _unread(fields: Row, said: str, path: str = "") -> Iterator[str]:
+def _unread(fields: Row, said: str, path: str = "") -> Iterator[tuple[str, Any]]:
     """Names a row's fields, and as `messages.id` those of the objects in the ones that are read."""
     for name, written in fields.items():
         value = unpacked(written)
-        if not is_filled(value) or _is_obeyed(name, value, is_row=not path):
+        if not is_filled(value) or name == EXPORTED or _is_obeyed(name, value, is_row=not path):
             continue
         if name == layouts.OUTER and isinstance(value, dict):
-            yield from _unread(value, said="")
+            yield from ((f"{name}.{x}", own) for x, own in _unread(value, said=""))
         elif name not in WORDS and name != layouts.SETTINGS and not _holds_source(name, value):
-            yield path + name
+            yield path + name, value
         elif isinstance(written, str) and tidy(written).strip() in said:
             continue
         elif objects := [x for x in _listed(value) if isinstance(x, dict)]:
             for each in objects:
                 yield from _unread(named(each), said, f"{path}{name}.")
         elif not all(_is_in(leaf, said) for level in levels(value) for leaf in level):
-            yield path + name
+            yield path + name, value
 
 
 def _holds_source(name: str, value: Any) -> bool:

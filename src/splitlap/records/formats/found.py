@@ -56,6 +56,13 @@ class Mail(msgspec.Struct, frozen=True):
     tables: tuple[Table, ...] = ()  # of any of them
 
 
+class Numbered(msgspec.Struct, frozen=True):
+    """The ids of the chat that follows, or the one that a table of ratings speaks against."""
+
+    ids: frozenset[str]
+    is_rating: bool = False
+
+
 class Cleaned(msgspec.Struct):
     """A word processor's file without its concealed text, and what anydoc would not see in it."""
 
@@ -67,7 +74,7 @@ class Cleaned(msgspec.Struct):
 
 
 # Each comes with its place in the file. `Unusable` is the reason why a place gave nothing.
-Found = tuple[str | None, Document | Attachment | Mail | Unusable]
+Found = tuple[str | None, Document | Attachment | Mail | Numbered | Unusable]
 
 
 def prose(text: str, tables: Iterable[Table] = ()) -> Iterator[Found]:

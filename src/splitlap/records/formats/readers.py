@@ -7,7 +7,7 @@ from pkgutil import resolve_name
 from typing import IO, Any, cast
 
 from splitlap.records.document import Document, Unusable
-from splitlap.records.formats.found import Attachment, Mail, damage
+from splitlap.records.formats.found import Attachment, Found, Mail, Numbered, damage
 
 DEEPEST_ATTACHMENT = 8
 GZIP_RATIO, GZIP_ALLOWANCE = 200, 2**26  # prose shrinks about 3 times, a gzip bomb 1,000 times
@@ -41,7 +41,7 @@ STREAMED = (
     "parquet:read",
 )
 
-Result = tuple[str | None, Document | Mail | Unusable]
+Result = tuple[str | None, Document | Mail | Numbered | Unusable]
 
 
 def reader(name: str) -> str | None:
@@ -50,9 +50,7 @@ def reader(name: str) -> str | None:
     return found if found in STREAMED or not name.lower().endswith(".gz") else None
 
 
-def parts(
-    name: str, file: IO[bytes], columns: Sequence[str]
-) -> Iterator[tuple[str | None, Document | Mail | Attachment | Unusable]]:
+def parts(name: str, file: IO[bytes], columns: Sequence[str]) -> Iterator[Found]:
     """What one file holds. A failure is the last of its parts, and is never raised."""
     rest = None
     try:
@@ -62,7 +60,7 @@ def parts(
             file = cast(IO[bytes], _BoundedGzip(file))
         read: Any = resolve_name(f"{__package__}.{chosen}")
         for place, found in read(file, columns) if chosen in TABLES else read(file):
-            if not isinstance(found, Unusable):
+            if not isinstance(found, Numbered | Unusable):
                 rest = f"everything after {place}" if place else "the rest"
             yield place, found
     except Exception as error:

@@ -9,7 +9,7 @@ import msgspec
 
 from splitlap.records import layouts
 from splitlap.records.document import DEALT, Chat, Text, Unusable, field_name
-from splitlap.records.formats.chat_file import ChatFile
+from splitlap.records.formats.chat_file import ChatFile, rating_by_id
 from splitlap.records.formats.found import CHECK, Found, damage
 
 HEADER_WITHIN = 50  # rows
@@ -27,29 +27,34 @@ def documents(rows: Iterable[Placed], columns: Sequence[str]) -> Iterator[Found]
     rows = iter(rows)
     first = list(islice(rows, layouts.SAMPLE_ROWS))
     remarks: list[str] = []
-    if not layouts.is_named(_usable(first), columns):
+    if may_be_ratings := not layouts.is_named(_usable(first), columns):
         first += _more(rows, first)
         _, remarks = layouts.prose_columns(_usable(first))
     try:
         read = layouts.for_table(_usable(first), columns)
     except Unusable as problem:
         # A reread must tell a table whose notes were cleared from one that it cannot read.
-        cells = []
-        for _, row in chain(first, rows):
-            if isinstance(row, Unusable) and str(row).endswith(CHECK):
+        cells, has_text = [], False
+        for place, row in chain(first, rows):
+            if isinstance(row, Unusable):
+                has_text = has_text or not str(row).endswith(CHECK)
                 continue
-            if isinstance(row, Unusable) or layouts.has_prose(row):
-                raise
-            cells.append(row)
+            yield from ((place, each) for each in rating_by_id(row))
+            if not (has_text := has_text or layouts.has_prose(row)):
+                cells.append(row)
+        if has_text:
+            raise
         cleared = Unusable(str(problem).replace(layouts.NO_PROSE, layouts.NO_NOTES, 1))
         cleared.cells = cells
         raise cleared from None
     yield from ((f"column `{name[:30]}`", Unusable(REMARKS)) for name in remarks)
-    chats = ChatFile()
+    chats = ChatFile(_usable(first))
     for place, row in chain(first, rows):
         if isinstance(row, Mapping) and row.get(DEALT) is True:
             yield place, msgspec.convert(row, Chat)
             continue
+        if may_be_ratings and isinstance(row, Mapping):
+            yield from ((place, each) for each in rating_by_id(row))
         try:
             found = row if isinstance(row, Unusable) else read(row)
             if isinstance(found, Chat) and isinstance(row, Mapping):
