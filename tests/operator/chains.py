@@ -1,7 +1,8 @@
 """Draws chains of jobs through the operator's real commands, and judges each by the true lineage.
 
 Only training is stood in for: it commits new random weights, by the leader's own steps. So the
-oracle knows every model by its weights, whatever its card or the registry says.
+oracle knows every model by its weights, whatever its card or the registry says. A chain may begin
+under release 0.5.0, which is stood in for by storing only what it did.
 """
 
 import asyncio
@@ -24,12 +25,13 @@ from splitlap.cli import fetch, remove
 from splitlap.errors import UserError
 from splitlap.job import UNNAMED, Clients, Job, Model, job_number
 from splitlap.job.selection import included
+from splitlap.learning import start
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.card import PROVENANCE_FILE, read_provenance
 from splitlap.learning.model import describe
 from splitlap.learning.model_files import weights_digest
 from splitlap.learning.start import job_fingerprint
-from splitlap.operator import checkpoints, control, holdings, removal
+from splitlap.operator import ancestry, checkpoints, control, holdings, lineage, removal, upgrade
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.recovery import recover
 from splitlap.protocol import messages as m
@@ -39,6 +41,7 @@ from splitlap.protocol.lifecycle.commands import Close, End, Lead, Open, Save
 from splitlap.protocol.lifecycle.state import Kept
 from splitlap.protocol.marks import Completions, Recital
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.rollout import FORMATS_BEFORE, NEWEST_FORMATS, Rollout
 from splitlap.protocol.status import Status
 from splitlap.server import model_check
 from splitlap.server.enrol import open_server
@@ -46,15 +49,18 @@ from splitlap.server.node import Node
 from splitlap.server.watch import Watch
 from splitlap.storage.changes import change
 from splitlap.storage.checkpoints import seal
-from splitlap.storage.commit import read_commit, read_job
+from splitlap.storage.commit import read_commit, read_job, swap_commit
 from splitlap.storage.contents import Contents
 from splitlap.storage.jobs import all_jobs
 from splitlap.storage.ownership import store_of
 from splitlap.storage.registry import RegistrySettings
+from splitlap.storage.rollout import write_rollout
 from splitlap.storage.sqlite import SqliteRegistry
 
 CLUSTER, SERVER = Path("cluster"), Path("server")
 RECITING = Recital(passages=Completions(20, 20))
+WITH_A_HOLD = 99  # a seed, by which the oracle knows such a job whatever becomes of its key
+EVERY_SERVER_HAS_IT = SimpleNamespace(to=NEWEST_FORMATS, old_servers=[], lacking="")
 real_copies = checkpoints._copies
 
 
@@ -87,9 +93,35 @@ def stand_ins():
         patch.object(removal, "read_status", return_value=None),
         patch.object(model_check, "check_job"),
         patch("splitlap.learning.export.require_exportable"),
+        patch.object(upgrade, "read_progress", return_value=EVERY_SERVER_HAS_IT),
         patch.object(fetch, "clean_up_on_sigterm"),
         patch.object(fetch, "use_cores"),
         patch.object(fetch, "accepted_digests", return_value=()),
+    ):
+        yield
+
+
+@contextmanager
+def as_the_last_release():
+    """Its jobs inherit no recital, and its notes of exports have none, nor a merged one's weights."""
+
+    def inheriting(job, teachers, _, real=start.inheriting):
+        return real(job, teachers, 0)
+
+    def note(*fields, real=lineage.Export):
+        export = replace(real(*fields), recited=0)
+        return replace(export, weights="") if written[-1] else export
+
+    def note_export(*arguments):
+        written.append(not (arguments[-1] / "adapter_config.json").exists())
+        with patch.object(lineage, "Export", note):
+            lineage.note_export(*arguments)
+
+    written = []
+    with (
+        patch.object(start, "inheriting", inheriting),
+        patch.object(ancestry, "inheriting", inheriting),
+        patch.object(checkpoints, "note_export", note_export),
     ):
         yield
 
@@ -107,12 +139,35 @@ class Chain:
         self.cluster.invite_server("server", reserved_address(), Path("server.invite"))
         for _ in range(4):
             self.invite()
-        self.snapshot = self.cluster.shared.scan("")
+        self.snapshot, self.is_old = self.cluster.shared.scan(""), False
+        self.former_names = []
 
     def run(self, steps):
         acts = {self.submit: 5, self.export: 4, self.fetch: 2, self.lose_card: 2, self.approve: 1}
         acts |= {self.resume: 1, self.remove: 1, self.take_snapshot: 0.5, self.restore: 0.7}
-        for act in self.draw.choices([*acts], [*acts.values()], k=steps):
+        acts |= {self.come_back: 0.3}
+        return self.play(self.draw.choices([*acts], [*acts.values()], k=steps))
+
+    @contextmanager
+    def before_the_upgrade(self):
+        write_rollout(self.cluster.shared, Rollout(NEWEST_FORMATS, FORMATS_BEFORE))
+        self.is_old = True
+        with as_the_last_release():
+            yield
+        self.is_old = False
+        upgrade.finish(CLUSTER)
+        self.take_snapshot()
+
+    def run_and_upgrade(self, steps):
+        with self.before_the_upgrade():
+            acts = {self.submit: 5, self.export: 5, self.fetch: 1, self.approve: 1, self.resume: 1}
+            self.play(self.draw.choices([*acts], [*acts.values()], k=steps))
+        self.try_every_fetch()
+        self.seen["held by the upgrade"] += sum(x.commit.orders.base_recited for x in self.jobs())
+        return self
+
+    def play(self, acts):
+        for act in acts:
             self.train()
             self.look()
             print(act.__name__)
@@ -129,7 +184,7 @@ class Chain:
 
     # What the servers do.
 
-    def train(self):
+    def train(self, recites=None):
         registry, roster = Cluster.open(CLUSTER).registry, self.cluster.roster
         commit, job = read_commit(registry)[0], read_job(registry)
         if commit.final or commit.is_stopping:
@@ -140,7 +195,8 @@ class Chain:
 
         offices = sorted(included(job, roster.read().clients))
         taught = self.draw.sample(offices, min(len(offices), self.draw.randint(1, 2)))
-        recites = bool(taught) and self.draw.random() < 0.2
+        if recites is None:
+            recites = bool(taught) and self.draw.random() < 0.2
         earlier = self.by_checkpoint[commit.newest] if commit.newest else self.start_of(job)
         accounts = checkpoints.load_record(CLUSTER, "last").accounts if commit.newest else {}
         done = Ranges.below(4)
@@ -156,10 +212,18 @@ class Chain:
         store_of(SERVER, commit.job).write(reference, files)
         self.by_checkpoint[reference] = earlier | Truth(frozenset(taught), recites)
         found, none = {number: {taught[0]: RECITING}} if recites else {}, frozenset()
+        found = commit.recital_counts | found
         kept, names = Kept(reference, ("server",)), frozenset(accounts)
         lead(Save(kept, 2, none, number, none, True, teachers=names, recitals=found))
         end = End(Status(mode="async", ending="limit", checkpoint=number), job)
-        lead(Close(History(), number, number, end=end))
+        history = History(recitals=found) if self.is_old else History()
+        commit = lead(
+            Close(history, number, number, end=end, is_doubted=self.is_old and bool(found))
+        )
+        if self.is_old:
+            swap_commit(
+                registry, read_commit(registry)[1], replace(commit, teachers=None, recitals={})
+            )
 
     def look(self):
         Watch(open_server(Path("server.invite")), SERVER)._disk.shutdown()
@@ -178,7 +242,9 @@ class Chain:
     # The oracle.
 
     def start_of(self, job):
-        folders = filter(None, [job.model.name, job.model.start_from])
+        kept = job.model.start_digest and CLUSTER / "files" / job.model.start_digest
+        adapter = kept if kept and kept.exists() else job.model.start_from
+        folders = filter(None, [job.model.name, adapter])
         first, *rest = (self.by_weights[weights_digest(Path(each))] for each in folders)
         return first | rest[0] if rest else first
 
@@ -190,21 +256,23 @@ class Chain:
         assert not truth.teachers & self.removed
 
     def try_every_fetch(self):
-        for kept in self.jobs():
+        for kept in () if self.is_old else self.jobs():
             for office in sorted(included(kept.job, self.cluster.roster.read().clients))[:1]:
                 answer, truth = self.ask_weights(kept, office), self.truth_of(kept)
-                is_held = truth.recites and kept.commit.newest not in self.approved
+                is_held = truth.recites or kept.job.seed == WITH_A_HOLD
+                is_held = is_held and kept.commit.newest not in self.approved
                 if isinstance(answer, m.Weights):
                     self.require_clean(truth)
                     assert not is_held and bool(answer.recited) == truth.recites
                 elif kept.commit.newest and kept.commit.final and not self.removed:
                     assert is_held, answer
-                    self.seen["held for an ancestor"] += not kept.commit.recitals
+                    self.seen["held for an ancestor"] += truth.recites and not kept.commit.recitals
+                    self.seen["held by its key"] += not truth.recites
 
     def let_out(self, folder, kept, is_merged):
         truth, card = self.truth_of(kept), read_provenance(folder)
         self.require_clean(truth)
-        assert bool(card.recited) == truth.recites
+        assert self.is_old or bool(card.recited) == truth.recites
         assert UNNAMED in card.teachers or card.teachers >= truth.teachers
         self.by_weights[weights_digest(folder)] = truth
         self.outs.append(Out(folder, str(folder) if is_merged else kept.job.model.name))
@@ -248,6 +316,8 @@ class Chain:
         job, offices = Job(Model(out.base, lora_rank=2, start_from=start)), self.offices()
         if self.draw.random() < 0.5:
             job = replace(job, clients=Clients(only=tuple(self.draw.sample(offices, 2))))
+        if self.draw.random() < 0.2:
+            job = replace(job, seed=WITH_A_HOLD, clients=replace(job.clients, fetch="approved"))
         job, base = model_check.check_new_job(job)
         with self.perhaps_cut_short():
             control.submit(CLUSTER, job, base)
@@ -295,13 +365,23 @@ class Chain:
         self.approved.add(kept.commit.newest)
 
     def resume(self):
+        def for_all(job):
+            return replace(job, clients=Clients(fetch=job.clients.fetch))
+
         kept, number = self.any_job()
         with self.perhaps_cut_short():
-            control.resume(CLUSTER, lambda job: replace(job, clients=Clients()), number)
+            control.resume(CLUSTER, for_all, number)
         self.require_clean(self.truth_of(kept))
 
+    def come_back(self):
+        """Under another name. Its earlier one can still be removed."""
+        self.former_names.append(office := self.draw.choice(self.offices()))
+        self.cluster.revoke(office)
+        self.invite()
+
     def remove(self):
-        office, no_retrain = self.draw.choice(self.offices()), self.draw.random() < 0.3
+        office = self.draw.choice([*self.offices(), *self.former_names])
+        no_retrain = self.draw.random() < 0.3
         self.invite()  # as which it may come back
         before, arguments = self.jobs()[-1], {"name": office, "no_retrain": no_retrain}
         with suppress(CutShort), self.perhaps_cut_short():

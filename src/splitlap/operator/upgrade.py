@@ -39,7 +39,8 @@ def finish(folder: Path) -> str:
             raise UserError(f"not all servers have the release. {progress} Or revoke them.")
         if Version(RELEASE) < Version(to := progress.to):
             raise UserError(f"this machine has release {RELEASE}. Install {to} here first.")
-        trace_bases(cluster)
+        if not read_rollout(cluster.shared).is_current:  # since then, `submit` has noted it all
+            trace_bases(cluster)
         write_rollout(cluster.shared, Rollout(to, to, _serial(cluster)))
     left = progress.lacking
     rest = f" Offices without it: {left}. They wait for it if its protocol differs." if left else ""

@@ -77,9 +77,10 @@ class Approve(Order, frozen=True):
 
 
 class Trace(Order, frozen=True):
-    """Names offices that taught the job's base model, which an earlier release did not note."""
+    """Notes what an earlier release did not: who taught its base, and an ancestor's recital."""
 
     offices: tuple[str, ...]
+    recited: int
 
 
 class MoveOn(Order, frozen=True):
@@ -221,8 +222,8 @@ def _ordered(state: State, order: Order) -> Commit:
             if (model := commit.preferred) is None:
                 raise UserError("no checkpoint beat the base model. See `splitlap status`.")
             orders = replace(orders, approval=(serial, model.digest))
-        case Trace(offices):
-            orders = merged([orders, Orders(base_offices=offices)])
+        case Trace(offices, recited):
+            orders = merged([orders, Orders(base_offices=offices, base_recited=recited)])
         case MoveOn(to, at):
             turn, recovered_at = ended(state).turn + 1, commit.recovered_at
             commit = replace(to.resumed(at), turn=turn, recovered_at=recovered_at, resumed_at=at)

@@ -22,6 +22,7 @@ class Orders(Struct, frozen=True, omit_defaults=True):
     dismissals: dict[str, int] = {}  # by office
     recall: int = 0  # of all that were dismissed
     base_offices: tuple[str, ...] = ()  # who taught the base model, if the job does not say so
+    base_recited: int = 0  # likewise, the offices whose text its base or start was found to recite
 
     @property
     def serial(self) -> int:
@@ -73,4 +74,5 @@ def merged(copies: Iterable[Orders]) -> Orders:
         dismissals={office: serial for office, serial in dismissals if serial > recall},
         recall=recall,
         base_offices=tuple(sorted({name for each in every for name in each.base_offices})),
+        base_recited=max(each.base_recited for each in every),
     )

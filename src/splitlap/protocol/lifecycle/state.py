@@ -183,8 +183,12 @@ class Commit(Struct, frozen=True, kw_only=True):
 
     def awaits_approval(self, job: Job) -> bool:
         """No office's count can clear an ancestor's recital, whose text it may not have."""
-        needs_approval = is_held(job) or bool(job.model.start_recited)
+        needs_approval = is_held(job) or bool(self.inherited_recital(job))
         return self.is_doubted or (needs_approval and not self.is_approved)
+
+    def inherited_recital(self, job: Job) -> int:
+        """Counts the offices whose text its base, its start or an ancestor was found to recite."""
+        return max(job.model.start_recited or 0, self.orders.base_recited)
 
     @property
     def best(self) -> int | None:
@@ -241,7 +245,18 @@ class Commit(Struct, frozen=True, kw_only=True):
     def recited(self, record: Record, job: Job) -> int:
         """Counts the offices whose prose that checkpoint, or an ancestor, was found to recite."""
         counts = recital.joined(self.recitals, self._history(record).recital_counts)
-        return max(recital.offices_recited(counts, record.number), job.model.start_recited or 0)
+        return max(recital.offices_recited(counts, record.number), self.inherited_recital(job))
+
+    def recited_at(self, checkpoint: int, job: Job) -> int:
+        """The same with no checkpoint at hand."""
+        own = recital.offices_recited(self.recital_counts, checkpoint)
+        return max(own, self.inherited_recital(job))
+
+    @property
+    def recital_counts(self) -> recital.Findings:
+        """Before 0.6.0, only a verdict kept them."""
+        history = (self.verdict and self.verdict.history) or History()
+        return recital.joined(self.recitals, history.recital_counts)
 
     def _history(self, record: Record) -> History:
         return (self._verdict and self._verdict.history) or record.history
