@@ -23,7 +23,7 @@ In the main job, at rank 128 on 16 servers, a checkpoint took 54 s with no disk 
 1. **Files are not copied.** The state is gathered straight into its file: first the tensors' names, and then one exchange for each width of number. The leader and the holders hash and write those very pages, past the cache.
    The weights are copied once, on several threads, while the state crosses. The unused mean is left out. The files are plain safetensors in another order, so the format's number stays.
 2. **One call decrypts all the records that have arrived** (`records.c`), by the connection that Python's `ssl` has made, and chunks are four times as large. Nothing changes on the wire.
-   It finds that connection in CPython's object, checks the fields on both sides of it, and otherwise reads as before. So does a Python that has OpenSSL built in.
+   It finds that connection in CPython's object, checks the fields on both sides of it, and otherwise reads as before. So does a Python that has OpenSSL built in. **That call [was deleted again](#the-one-call-is-gone),** and the larger chunks stay.
 3. [Every member of a large job writes the newest checkpoint out](bugs/a-power-cut-fetches-through-three.md).
 4. `export` downloads no optimizer's state, and `status`, `audit` and the check of a job's ancestors no tensors. They had each fetched 1.2 GB. That was not timed.
 
@@ -48,6 +48,13 @@ On sixteen real servers, one run of 4274ce97 had both changes. Its job had 150 o
 | The state crosses, beside a step | 23 to 24 | 11 to 14 | 6.6 |
 | From the last copy to the commit | 12 | under 2 | 1.5 |
 | A checkpoint, from its barrier | 52 to 54 | 22 and 28 | about 11 |
+
+## The one call is gone
+
+It read a private struct of CPython, and the package allows every later Python. Its check showed that two neighbouring fields were as expected, and not that the one between them was OpenSSL's connection, or that the function came from the library that had made it.
+It also went round the lock that free-threaded builds take. A wrong guess would write through a wild pointer, in the process that holds the weights.
+
+Its gain was never measured alone. With the larger chunks, the table above gives it at most a sixth of a reduce, a quarter of a gather and a tenth of a checkpoint. On sixteen servers both changes together took 2.4 s off an exchange, most of which is hidden beside passes. That is the most that its loss can cost, and it has not been measured there.
 
 ## What stands in the way
 

@@ -5,11 +5,12 @@ no heartbeats, and it decrypts straight into the reader's memory.
 """
 
 import socket
+import ssl
 from contextlib import suppress
+from typing import cast
 
 from splitlap import host
 from splitlap.wire.credentials import Identity
-from splitlap.wire.records import reader_of
 from splitlap.wire.tls import TlsStream
 
 CHUNK_BYTES = 2**19  # each call costs a wait for the GIL, and a larger one would leave the cache
@@ -25,7 +26,7 @@ class Pipe:
         self.socket.setblocking(False)
         # Nothing urgent waits behind a tensor here, so the kernel may hold all that it likes.
         host.limit_unsent(self.socket, 0)
-        self._early, self._read = early, reader_of(self._tls)
+        self._early = early
         self._encrypted = memoryview(b"")
         self._unsent: list[memoryview] = []
         self._unfilled: list[memoryview] = []
@@ -79,8 +80,12 @@ class Pipe:
             size = min(len(self._early), len(self._unfilled[0]))
             self._unfilled[0][:size], self._early = self._early[:size], self._early[size:]
             _consume(self._unfilled, size)
-        while self._unfilled and (self._incoming.pending or self._tls.pending()):
-            _consume(self._unfilled, self._read(self._unfilled[0]))
+        with suppress(ssl.SSLWantReadError):
+            while self._unfilled and (self._incoming.pending or self._tls.pending()):
+                size = cast(int, self._tls.read(CHUNK_BYTES, cast(bytearray, self._unfilled[0])))
+                if not size:
+                    raise ConnectionError("the connection was closed")
+                _consume(self._unfilled, size)
 
 
 def _consume(buffers: list[memoryview], size: int) -> None:

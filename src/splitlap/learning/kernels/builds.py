@@ -54,7 +54,6 @@ KERNELS = {
     ),
     "narrow": Kernel((), [()]),
     "quantiser": Kernel(("-fopenmp-simd", "-fno-math-errno", "-lm"), [(), *PORTABLE.values()]),
-    "records": Kernel((), [()]),
     "rowwise": Kernel(("-fopenmp-simd", "-fno-math-errno"), EVERY),
     "team": Kernel(("-fopenmp",), [()]),
     "trellis": Kernel(("-fopenmp-simd", "-fno-math-errno", "-lm"), [AVX2, AVX512]),
