@@ -103,7 +103,7 @@ def stand_ins():
 
 @contextmanager
 def as_the_last_release():
-    """Its jobs inherit no recital, and its notes of exports have none, nor a merged one's weights."""
+    """Its jobs inherit no recital. Its notes of exports have none, nor a merged one's weights."""
 
     def inheriting(job, teachers, _, real=start.inheriting):
         return real(job, teachers, 0)

@@ -12,7 +12,7 @@ from splitlap.operator import control
 from splitlap.operator.checkpoints import export_checkpoint
 from splitlap.server.model_check import check_new_job
 
-SEEDS, STEPS = (3, 7), 40
+SEEDS, STEPS, STEPS_BEFORE_AN_UPGRADE = (3, 7), 28, 12
 
 
 def test_no_door_opens_for_a_withdrawn_or_reciting_model_and_every_card_is_true(
@@ -22,9 +22,10 @@ def test_no_door_opens_for_a_withdrawn_or_reciting_model_and_every_card_is_true(
     for seed in SEEDS:
         monkeypatch.chdir(tmp_path_factory.mktemp(f"seed-{seed}"))
         with stand_ins():
-            seen += Chain(seed).run(STEPS)
+            seen += Chain(seed).run_and_upgrade(STEPS_BEFORE_AN_UPGRADE).run(STEPS)
     doors = "submit", "export", "fetch"
     rare = "retrained", "held for an ancestor", "restore", "approve", "resume"
+    rare += "held by the upgrade", "held by its key", "come_back"
     assert all(seen[each] for each in (*doors, *(f"{x} refused" for x in doors), *rare)), seen
 
 

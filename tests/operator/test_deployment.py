@@ -218,7 +218,7 @@ def test_status_says_why_each_box_is_not_at_work(site, monkeypatch, capsys):
         assert words in said
     assert "Refused changed at 127.0.0." in (site.folder / "s0.log").read_text()
 
-    site.run("dismiss cluster changed asleep")
+    site.run("dismiss cluster changed asleep expired")
     done = site.status_once(lambda status: status.ending)
     (good,) = (office for office in done.clients if office.name == "good")
     assert done.ending == "incomplete" and good.loss_after < good.loss_before

@@ -179,8 +179,7 @@ def test_a_replaced_invite_is_shut_out_and_its_member_only_by_a_revocation(site,
         assert not any(opens_etcd(site, *each) for each in (old, new, member))
 
 
-NO_LIST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no server has the list")
-UNTOLD = [pytest.param(x, marks=NO_LIST) for x in ("empty disk", "restored", "own authority")]
+UNTOLD = "empty disk", "restored", "own authority"
 
 
 @pytest.mark.parametrize("who", ["operator", "server", "told by a peer", *UNTOLD])
@@ -196,9 +195,11 @@ def test_a_revoked_machine_that_runs_its_old_data_as_an_etcd_is_not_followed(sit
             asyncio.run(ask_the_peer(server))
             witness = Witness(server, Path("s"), disk)
             witness.keep(witness.read_commit()[0], witness.read_job(), server.roster.read())
+        return server
 
-    hosts, peer = loopback_hosts("ab"), None
-    stolen, real = (LocalEtcd(Path(name), [host]) for name, host in hosts.items())
+    hosts, peer = loopback_hosts("abc"), None
+    others = [hosts["b"], hosts["c"]] if who in UNTOLD else [hosts["b"]]
+    stolen, real = LocalEtcd(Path("a"), [hosts["a"]]), LocalEtcd(Path("b"), others)
     certificate, key = etcd_keys.issue(real.settings, "etcd member", [hosts["a"]])
     Path("a/certificate.pem").write_text(certificate)
     Path("a/key.pem").write_text(key)
@@ -215,6 +216,7 @@ def test_a_revoked_machine_that_runs_its_old_data_as_an_etcd_is_not_followed(sit
             shutil.copytree("s", "backup")
         if who != "own authority":  # whose list only etcd's members are given
             cluster.bar_certificate(serial(certificate))
+        cluster.shared.put("news", b"")
         cluster.refresh()
         start_server()
         if who == "told by a peer":
@@ -230,9 +232,17 @@ def test_a_revoked_machine_that_runs_its_old_data_as_an_etcd_is_not_followed(sit
         try:
             Cluster.open(site.cluster).refresh() if who == "operator" else start_server()
         except RegistryUnavailable as error:
-            if "certificate is revoked" not in (refusal := str(error)):
+            words = "may be a revoked machine" if who in UNTOLD else "certificate is revoked"
+            if words not in (refusal := str(error)):
                 raise
         assert refusal
+        if who in UNTOLD:
+            with real:
+                server = start_server()
+                assert server.registry.get("news")
+            if who != "own authority":
+                with pytest.raises(RegistryUnavailable, match="certificate is revoked"):
+                    server.registry.get("news")
 
 
 def test_the_operator_is_told_to_list_a_replaced_certificate_of_their_own_authority(site, capsys):

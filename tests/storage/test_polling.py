@@ -13,6 +13,8 @@ from splitlap.job import Job, Model
 from splitlap.operator.cluster import init_cluster
 from splitlap.protocol.rollout import Rollout
 from splitlap.protocol.status import Status
+from splitlap.server.enrol import open_server
+from splitlap.server.watch import Watch
 from splitlap.storage import etcd_reads, sightings
 from splitlap.storage.commit import ALIVE_LEASES, Commit, CommitReader, swap_commit
 from splitlap.storage.etcd_gateway import Gateway
@@ -93,26 +95,6 @@ def test_a_reader_follows_every_change_and_mends_every_restore(seed, monkeypatch
             assert reader.read().clients == known == Roster(registry).read().clients
 
 
-def test_a_date_that_has_passed_is_read_again_before_it_counts(monkeypatch):
-    def note(name, end):
-        seen = sightings.Sighting(serial="1", expires_at=end)
-        registry.put(f"seen/{name}", msgspec.json.encode(seen))
-
-    registry, now = Restorable(), time.time()
-    roster = RosterView({name: Member("client", name, "1", key="key") for name in "abc"})
-    for name in "abc":
-        note(name, now + 100)
-    expiries = sightings.Expiries(registry)
-    assert not expiries.read(roster)
-    registry.scan = pytest.fail
-    monkeypatch.setattr(sightings, "EXPIRY_SECONDS", -1)
-    monkeypatch.setattr(time, "time", lambda: now + 200)
-    note("a", now + 300)
-    assert expiries.read(roster) == {"b", "c"}
-    note("b", now + 300)
-    assert expiries.read(roster) == {"c"}
-
-
 def test_late_word_of_an_enrolment_does_not_hide_that_the_office_has_come(tmp_path):
     registry = SqliteRegistry(tmp_path / "registry")
     first, second = (sightings.Sightings(registry, name) for name in "st")
@@ -122,18 +104,6 @@ def test_late_word_of_an_enrolment_does_not_hide_that_the_office_has_come(tmp_pa
     first.write()
     seen = sightings.read_sightings(registry)["a"]
     assert (seen.event, seen.enrolled_at) == ("came", 5)
-
-
-def test_a_date_has_passed_only_by_the_clock_of_every_server_that_is_up(tmp_path):
-    registry, now = SqliteRegistry(tmp_path / "registry"), time.time()
-    roster = RosterView({"a": Member("client", "a", "1", key="key")})
-    registry.put("seen/a", msgspec.json.encode(sightings.Sighting(serial="1", expires_at=now - 9)))
-    for name, at in ("fast", now), ("right", now - 86400):
-        registry.put(f"seen/{name}", msgspec.json.encode(sightings.Sighting(at)))
-        registry.hold(ALIVE_LEASES + name, "it", 600)
-    assert not sightings.Expiries(registry).read(roster)
-    registry.release(ALIVE_LEASES + "right", "it")
-    assert sightings.Expiries(registry).read(roster) == {"a"}
 
 
 @pytest.mark.parametrize("skew", [-86400, 86400])
@@ -158,16 +128,14 @@ def test_an_office_is_present_for_an_upgrade_by_the_clock_that_saw_it(tmp_path, 
     assert (progress.ready, progress.others) == (["here"], ["gone"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other clock is asked")
 def test_a_lone_server_whose_clock_is_weeks_ahead_gives_no_office_up(tmp_path, monkeypatch):
-    registry, now = SqliteRegistry(tmp_path / "registry"), time.time()
-    seen = sightings.Sighting(serial="1", expires_at=now + 20 * 86400)
-    registry.put("seen/a", msgspec.json.encode(seen))
-    monkeypatch.setattr(time, "time", lambda: now + 25 * 86400)
-    registry.put("seen/fast", msgspec.json.encode(sightings.Sighting(time.time())))
-    registry.hold(ALIVE_LEASES + "fast", "it", 600)
-    roster = RosterView({"a": Member("client", "a", "1", key="key")})
-    assert not sightings.Expiries(registry).read(roster)
+    registry = RegistrySettings(path=str(tmp_path / "registry.sqlite"))
+    cluster, now = init_cluster(tmp_path / "cluster", Job(Model("any")), registry), time.time()
+    cluster.invite_server("fast", "127.0.0.1:1", invite := tmp_path / "fast.invite")
+    cluster.invite_client("invited", tmp_path / "invited.invite")
+    monkeypatch.setattr(time, "time", lambda: now + 35 * 86400)
+    watch = Watch(open_server(invite), tmp_path / "fast")
+    assert watch.offices - watch.not_awaited == {"invited"}
 
 
 @pytest.fixture

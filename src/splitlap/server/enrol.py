@@ -158,7 +158,7 @@ def open_server(invite_path: Path) -> ServerIdentity:
     roster = Roster(registry)
     with contextlib.suppress(RegistryUnavailable):  # after a power cut, etcd may come up last
         # Any other objection may come from an outdated registry, so `Watch` judges those.
-        if objection := roster.ending(identity):
+        if objection := Roster(registry).ending(identity):  # which may not be the real one's
             raise UserError(objection)
     sightings, waves = Sightings(registry, invite.name), Waves(registry, roster)
     first_peers = tuple(invite.servers)

@@ -1,12 +1,12 @@
 """The root key's revocations that a server has heard of, whether or not the registry has them.
 
 They end invites, and bar the certificates of etcd's members. None can be forged, so a server takes
-them from anyone, keeps them in its folder, and passes them on. It asks the others for theirs before
-it believes any etcd, which may be a revoked machine's.
+them from anyone, keeps them in its folder, and passes them on. It asks the other servers and each
+of etcd's members for theirs before it believes any etcd, which may be a revoked machine's.
 """
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -14,11 +14,11 @@ import msgspec
 
 from splitlap.server import peers
 from splitlap.server.enrol import ServerIdentity
-from splitlap.storage.etcd import REVOKED_KEYS
+from splitlap.storage.etcd import REVOKED_KEYS, EtcdRegistry
 from splitlap.storage.files import encode_sealed, read_sealed, write_file
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import read_copy
-from splitlap.storage.roster import RosterView
+from splitlap.storage.roster import Roster, RosterView
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.revocation import SERVERS_PATH, Revocation, trade_revocations
 
@@ -54,6 +54,19 @@ def learn_certificates(server: ServerIdentity) -> None:
             server.roster.take_revocations([word], server.credentials.root)
 
 
+def ask_members(server: ServerIdentity, known: Sequence[str]) -> None:
+    """For a server that starts. Blocks, and raises `RegistryUnavailable`."""
+
+    def signed(entry: bytes) -> str:
+        with suppress(msgspec.DecodeError):
+            word = msgspec.json.decode(entry, type=Revocation)
+            return word.certificate if word.is_signed_by(server.credentials.root) else ""
+        return ""
+
+    if isinstance(server.registry, EtcdRegistry):
+        server.registry.survey(known, signed)
+
+
 async def ask_peers(server: ServerIdentity, folder: Path) -> None:
     """For a server that starts. Those that are down or silent tell it later."""
     known = await asyncio.to_thread(_addresses, server, folder)
@@ -80,5 +93,5 @@ def _addresses(server: ServerIdentity, folder: Path) -> Iterable[str]:
     with suppress(OSError, ValueError):
         known += RosterView(copy.members).servers.values() if (copy := read_copy(folder)) else ()
     with suppress(RegistryUnavailable):
-        known += server.roster.servers().values()
+        known += Roster(server.registry).servers().values()  # its own roster must not take them
     return known

@@ -41,7 +41,6 @@ from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import (
     RegistryCopy,
 )
-from splitlap.storage.sightings import Expiries
 from splitlap.text import printable
 
 _log = logging.getLogger(__name__)
@@ -87,7 +86,6 @@ class Watch:
         self._published: dict[str, bytes] = {}
         self._publishing = threading.Lock()
         self._hold: Future[str] | None = None
-        self._expiries = Expiries(server.registry)
         self._reads = Ahead()
         self._first_look()
 
@@ -329,7 +327,7 @@ class Watch:
             self._witness.follow_sizing()
             self.declines = objections(self._witness.read_declines(), self.job)
             refusing = self.declines.keys() - undecided(self.declines)
-            self.not_awaited = self.dismissed.union(self._expiries.read(self.roster), refusing)
+            self.not_awaited = self.dismissed | refusing
             self.server.sightings.offices = len(self.roster.clients)
             self.stop_requested = commit.is_stopping or bool(commit.late_scoring)
             leases = self.registry.holders(keys.ALIVE_LEASES)

@@ -21,6 +21,7 @@ from splitlap.protocol.rollout import Rollout
 from splitlap.protocol.terms import Decline
 from splitlap.server.enrol import ServerIdentity
 from splitlap.server.peers import PROBE_SECONDS
+from splitlap.server.revocations import ask_members
 from splitlap.storage import commit as keys
 from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import (
@@ -103,6 +104,11 @@ class Witness:
         self.told_endpoints: Sequence[str] = ()  # by others, while none of its own answers
         self._noting = threading.Lock()
         self._listing: Future[frozenset[str]] | None = None
+        try:
+            ask_members(server, self._endpoints)
+        except RegistryUnavailable:  # all may have been replaced
+            self._endpoints = *asyncio.run(server.ask_endpoints()), *self._endpoints
+            ask_members(server, self._endpoints)
         self.learn_endpoints()
         if self._endpoints and not keys.has_cluster(server.registry):  # all may have been replaced
             told = asyncio.run(server.ask_endpoints())

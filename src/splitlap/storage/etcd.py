@@ -11,7 +11,7 @@ import contextlib
 import math
 import secrets
 import zlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from email.utils import parsedate_to_datetime
 from functools import partial
 from typing import Any
@@ -31,6 +31,7 @@ from splitlap.storage.etcd_reads import (
     Read,
     together,
 )
+from splitlap.storage.etcd_survey import survey
 from splitlap.storage.interface import Entry, RegistrySettings, RegistryUnavailable
 from splitlap.storage.migration import PACKED, from_etcd
 
@@ -155,6 +156,11 @@ class EtcdRegistry:
             self._gateway.use(urls)
             self._gateway.bar([key.removeprefix(REVOKED_KEYS) for key in revoked])
         return self._gateway.endpoints
+
+    def survey(self, known: Sequence[str], signed: Callable[[bytes], str]) -> None:
+        """Asks each member, at `known` too. See `etcd_survey`."""
+        prefix = self._entries + REVOKED_KEYS.encode()
+        survey(self._gateway, Read(prefix, _after(prefix)), known, signed)
 
     def barred(self, known: Sequence[str] = ()) -> tuple[str, ...]:
         self._gateway.barred |= {*known}

@@ -10,8 +10,9 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from fnmatch import fnmatchcase
 from ipaddress import ip_address
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 from urllib.parse import urlsplit
 
 import msgspec
@@ -53,6 +54,32 @@ class _Reply(msgspec.Struct):
     members: list[_Member] = []
 
 
+class Shown(NamedTuple):
+    """The certificate of one of etcd's members."""
+
+    serial: str = ""
+    hosts: frozenset[str] = frozenset()
+
+    @classmethod
+    def of(cls, certificate: dict[str, Any]) -> "Shown":
+        hosts = (_spelt(host) for _, host in certificate.get("subjectAltName", ()))
+        return cls(str(int(certificate["serialNumber"], 16)), frozenset(hosts))
+
+    def covers(self, endpoint: str) -> bool:
+        """Whether whoever has its key could answer there too."""
+        return any(fnmatchcase(host_of(endpoint), each) for each in self.hosts)
+
+
+def host_of(endpoint: str) -> str:
+    return _spelt(urlsplit(endpoint).hostname or "")
+
+
+def _spelt(host: object) -> str:
+    with suppress(ValueError):
+        return str(ip_address(str(host)))
+    return str(host).lower()
+
+
 def _decode(reply: bytes, kind: type[Answer]) -> Answer:
     # Not strict, because the gateway writes 64-bit numbers as strings.
     return msgspec.json.decode(reply, type=kind, strict=False)
@@ -70,13 +97,13 @@ class Gateway:
         """
         self._marks, self._home = marks, _Origin()  # the last answer of one that is not
         self._unrivalled = "", -math.inf  # an empty one's endpoint, and until when
-        self.endpoints = self._given = settings.endpoints
+        self.endpoints = self.given = settings.endpoints
         self._tls_given = bool(settings.ca or settings.certificate)
         self._tls = _tls_context(settings)
         self._idle: dict[tuple[int, str], Idle] = defaultdict(list)
         self._first = ""  # the member that answered last
         self.barred: frozenset[str] = frozenset()  # certificates, by their serial numbers
-        self._serials: dict[str, str] = {}  # of each member's
+        self.shown: dict[str, Shown] = defaultdict(Shown)  # by endpoint
         self.last_date = ""  # the `Date` header of the last answer
         self._slow: dict[str, tuple[float, float]] = {}  # its last call's seconds, and when
         for endpoint in self.endpoints:
@@ -89,14 +116,21 @@ class Gateway:
             with suppress(UserError):
                 _check_endpoint(endpoint, self._tls_given)
                 usable.append(endpoint)
-        known = dict.fromkeys([*usable, *self._given])
+        known = dict.fromkeys([*usable, *self.given])
         if known.keys() - self.endpoints:  # an empty etcd may have a rival now
             self._unrivalled = "", self._unrivalled[1]
         self.endpoints = tuple(sorted(known, key=lambda endpoint: endpoint != self._first))
 
     def bar(self, revoked: Iterable[str]) -> None:
         """Refuses those from now on, but for the member in use, which may be the only one."""
-        self.barred |= {*revoked} - {self._serials.get(self._first, "")}
+        self.barred |= {*revoked} - {self.shown[self._first].serial}
+
+    def ask(self, endpoint: str, method: str, request: object, answer: type[Answer]) -> Answer:
+        """Asks just that member, and takes it on trust. Raises one of `FAILURES`."""
+        return _decode(self._post(endpoint, method, msgspec.json.encode(request)), answer)
+
+    def begin_with(self, endpoint: str) -> None:
+        self._first = endpoint
 
     def call(
         self, method: str, request: dict[str, Any], answer: type[Answer], check_quorum: bool = False
@@ -168,7 +202,7 @@ class Gateway:
         return None
 
     def _ask(self, endpoint: str, method: str, **request: Any) -> _Reply:
-        return _decode(self._post(endpoint, method, msgspec.json.encode(request)), _Reply)
+        return self.ask(endpoint, method, request, _Reply)
 
     def _in_order(self) -> list[str]:
         """Orders the members: first the last to answer, unless another may be quicker."""
@@ -207,9 +241,8 @@ class Gateway:
         if not connection.sock:
             connection.connect()
             if isinstance(connection.sock, ssl.SSLSocket):
-                shown = connection.sock.getpeercert() or {}
-                self._serials[endpoint] = str(int(str(shown["serialNumber"]), 16))
-        if self._serials.get(endpoint) in self.barred:
+                self.shown[endpoint] = Shown.of(connection.sock.getpeercert() or {})
+        if self.shown[endpoint].serial in self.barred:
             raise http.client.HTTPException("its certificate is revoked, so give it its new files")
 
     def _connect(self, endpoint: str) -> http.client.HTTPConnection:

@@ -1,10 +1,9 @@
 """What the servers last saw of each office and server: one registry entry each, across all jobs.
 
-These are only for the operator's eyes, but for the date on which an office's credential ends. Every
-sentence in them is a server's own, so they cannot hold an office's text or the name of a file.
+Every sentence in them is a server's own, so they cannot hold an office's text or the name of a
+file. No date in them ends the wait for an office, since every clock may be wrong.
 """
 
-import math
 import threading
 import time
 from collections.abc import Mapping
@@ -17,14 +16,13 @@ from msgspec.structs import replace
 from splitlap.protocol.status import Sighting
 from splitlap.storage.commit import ALIVE_LEASES
 from splitlap.storage.registry import Registry
-from splitlap.storage.roster import Member, RosterView
+from splitlap.storage.roster import Member
 from splitlap.wire.credentials import INVITE_LIFETIME
 
 _FOLDER = "seen/"
 OFFICE_SECONDS, OWN_SECONDS = 60, 10  # between writes that only say "still there"
 MOST_A_SECOND = 10  # of those, in the whole tier
 WRITERS = 4  # a write to etcd is mostly waiting
-EXPIRY_SECONDS, RESCAN_SECONDS = 30, 3600
 
 _decode = msgspec.json.Decoder(Sighting).decode
 
@@ -55,44 +53,6 @@ def expiry(office: Member, seen: Sighting | None) -> float | None:
 def age(seen: Sighting, clocks: Mapping[str, float], now: float) -> float:
     """Goes by the clock that stamped it, or by the earliest if that server is down."""
     return clocks.get(seen.by, min(clocks.values(), default=now)) - seen.at
-
-
-class Expiries:
-    """Finds the offices that cannot come without a new invite.
-
-    A renewal only moves a date on. So between rare scans, it reads only those that seem expired.
-    """
-
-    def __init__(self, registry: Registry) -> None:
-        self._registry = registry
-        self._seen: dict[str, Sighting] = {}
-        self._scanned_at = self._checked_at = -math.inf
-        self._roster, self._expired = RosterView(), frozenset[str]()
-
-    def read(self, roster: RosterView) -> frozenset[str]:
-        now = time.monotonic()
-        if now > self._scanned_at + RESCAN_SECONDS:
-            self._seen = read_sightings(self._registry)
-            self._scanned_at = self._checked_at = now
-        elif now > self._checked_at + EXPIRY_SECONDS:
-            self._checked_at = now
-            self._read_again(self._expired)
-        elif roster is self._roster:
-            return self._expired
-        if self._passed(roster, date := time.time()):  # any server may still let that office in
-            date = min([date, *live_clocks(self._registry).values()])
-        self._read_again(self._passed(roster, date) - self._expired)
-        self._roster, self._expired = roster, self._passed(roster, date)
-        return self._expired
-
-    def _read_again(self, names: frozenset[str]) -> None:
-        for name in self._seen.keys() & names:
-            if entry := self._registry.get(_FOLDER + name):
-                self._seen[name] = _decode(entry.value)
-
-    def _passed(self, roster: RosterView, now: float) -> frozenset[str]:
-        ends = ((x, expiry(roster.members[x], self._seen.get(x))) for x in roster.clients)
-        return frozenset(name for name, end in ends if end and end < now)
 
 
 class Sightings:
