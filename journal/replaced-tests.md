@@ -555,3 +555,12 @@ An independent reading compared the old tests with the new, and ran none. No dra
 | test | what changed | verdict |
 |---|---|---|
 | `mortals.py`, for `test_a_long_job_keeps_its_work_through_two_deaths_with_older_moments` | It failed in one of three runs side by side, with one salvage for two, and no work undone. A follower's death was armed while the leader's was still due, so both fell in one generation. Only a generation's own death is now armed. The deaths and the assertions are the same | awaits its independent check |
+
+## Expired invites, a second member of etcd, and chains through an upgrade
+
+| test | what changed | verdict |
+|---|---|---|
+| test_polling: `test_a_date_that_has_passed_is_read_again...`, `test_a_date_has_passed_only_by_the_clock...` | Deleted with `Expiries`: no date ends the wait for an office. The expected failure beside them now asks a real `Watch`, and passes | awaits its independent check |
+| `test_status_says_why_each_box_is_not_at_work` | It also dismisses the office with the expired invite, which the job now awaits | awaits its independent check |
+| `test_a_revoked_machine_that_runs_its_old_data...` | Its three expected failures pass. Their etcd has three members where it had two, and the refusal has other words. They then start the real etcd too, which must be followed | awaits its independent check |
+| `test_no_door_opens_for_a_withdrawn_or_reciting_model...` | The same seeds and 40 steps, of which the first 12 are under a stand-in for 0.5.0. Two more kinds of step are drawn, so the chains differ. Three more kinds must be seen | awaits its independent check |

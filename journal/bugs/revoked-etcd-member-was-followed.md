@@ -9,10 +9,7 @@ And a server takes every signed revocation that it is told of.
 
 **Cost.** One more small read for each server every 3 s.
 
-**Still open.** A server with an empty folder and an older invite has no list, nor has a folder that was restored from before the revocation, nor a cluster with an authority of the operator's own.
-Asking the other servers for it would let the revoked one bar the real members.
-
-**Test.** `test_a_revoked_machine_that_runs_its_old_data_as_an_etcd_is_not_followed`, whose cases of an empty disk, a restored folder and an own authority are expected to fail.
+**Test.** `test_a_revoked_machine_that_runs_its_old_data_as_an_etcd_is_not_followed`.
 
 ## Signed by the root
 
@@ -20,4 +17,20 @@ Asking the other servers had been rejected, since a revoked one could bar the re
 A starting server asks every server that its invite, its folder or the etcd before it names, and waits 1.5 s for the silent. Servers also tell it to any that holds no lease in the real registry, which is how one that follows another etcd looks. Offices carry these words as they do the others.
 A server passes one on only once it has barred that certificate itself, or a restart would cut a server off from a member that the cluster still needs.
 
-**Still open.** With no other server up and no list in its folder, a server still follows that etcd. So does any, under an authority of the operator's own. The operator's commands do not ask.
+## A second machine
+
+With no other server up and no list in its folder, a server still followed that etcd. So did one that was merely off during the revocation.
+
+| option | why not, or why |
+|---|---|
+| Believe no etcd until another server vouches | The thief has a server's invite too. And after a power cut every server would wait for the others. |
+| Believe none until the operator vouches | A restored folder looks like one that was switched off, so every start would need a command. |
+| Compare the ids of the etcds | The old data has the real one's id, and a thief can say any. |
+| **Ask each member by itself** | A certificate cannot be forged, and of two machines one is honest. A sound etcd of three has two that are up, so this costs it nothing. |
+
+A starting server now asks every member that it knows, and those that they name, with requests that need no quorum. It bars the certificates that the root key has signed off, and begins with a member that another machine lists. If its invite names three machines or more, it waits until two have answered. Two endpoints are one machine if one certificate covers both.
+Until then it keeps nothing that an etcd says: the thief's could have barred the real members, with entries that nobody signed, or added to its roster.
+
+**Cost.** Two more requests at each start, and 2 s if a member is silent. An etcd that shrinks from three members to one starts no server until it has a second, or `recover --etcd` names it alone.
+
+**Still open.** Under an authority of the operator's own no certificate is signed off, so a running server can fall back to that etcd while the real members are silent. The operator's commands ask no second machine, but do ask the servers whether they read the same registry.
