@@ -26,3 +26,22 @@ It was narrowed after a reading for sound answers that it would cost: "Great que
 **Cost.** A few sound corrections are held back and named, until they are given as `chosen` and `rejected`. So is a chat whose `Disputed: Yes` is a fact of its matter.
 
 **The independent test of this fix** wrote seven sound corrections that open like remarks, and all were held back. One was a slip in a pattern, and six still are. It also showed that any remark won over an answer that opened with "Correct.", which is mended: only an answer that is nothing but a judgement is exempt. "Good job", "Reviewed" and "Needs work" are still taught as better answers.
+
+## The lists were replaced
+
+**Flags.** Any yes or no that is not read now holds back a row with a plain answer, whichever its value: to hold only the noes would teach just the bad rows of `needs_rewrite`. So does a column of only 0 and 1. The lists of judges and verdicts are gone. The office rules on such a row with `approved` or `label`. Front ends' exports are exempt, since their ratings are known, and so are notes and a few of a request's settings. This costs a sheet with a column such as Billable all its rows until then, which the first fix had refused to pay. That loss is named, and the other was a bad answer taught.
+
+**Another file.** A row with no answer that speaks against an `id` holds back each chat with that id. Files of chats are read a second time only if there is such a row. Two files that number their rows alike both lose the row. A corpus that `run` dealt had lost every such objection, also within one file, and now masks those answers.
+
+**Remarks.** A correction that shares over half its spelling with the answer is an edit. Any other is weighed word by word, by weights that were fitted to 437 remarks and 363 answers and spread to other words by their embeddings (`benchmarks/preferences/remark_words.py`). All are model-written and model-labelled.
+
+| remarks taught, and answers held back | grammar | **weights** |
+|---|---|---|
+| The fitted texts, ten folds left out in turn (the first 379 and 261 for the grammar) | 60% and 2% | **19% and 11%** |
+| 40 and 40 written after the first fit, and read before more examples were added | 32 and 1 | **14 and 2** |
+| The independent test's 16 and 7, of which 5 remarks were added to the fit after its first scoring | 13 and 6 | **0 and 0** |
+| 861 sentences of licences, held back | not run | 95 |
+
+The answers are short and hard on purpose, and none is an edit. This is still a guess. To ask every correction for proof, such as a figure or a shared word, was rejected by reasoning: "It is free" and "Amber" have none, and "The deadline is wrong" has one.
+
+**Tests.** `test_an_unread_yes_or_no_holds_its_row_back_until_the_office_rules_on_it`, `test_a_column_of_ticks_may_be_a_rating`, `test_a_rating_in_another_file_holds_back_the_answer_of_its_id` and `test_a_dealt_corpus_obeys_the_rows_that_are_held_back`. Two older tests of facts beside an answer now give `approved` too.
