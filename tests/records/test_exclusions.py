@@ -463,7 +463,7 @@ def test_a_moved_file_is_withdrawn_though_a_larger_one_takes_its_place(data, sta
     assert start("SEALED").report.read == {"a.txt": 1}
 
 
-@pytest.mark.parametrize("name", ["c.txt", "settled.txt"])
+@pytest.mark.parametrize("name", ["c.txt", "settled.txt", "c.txt.2026", "c.old", "9.txt-old"])
 @pytest.mark.parametrize("is_edited", [False, True])
 def test_a_running_office_sees_a_move_though_a_larger_file_takes_its_place(
     data, start, monkeypatch, is_edited, name
@@ -476,6 +476,17 @@ def test_a_running_office_sees_a_move_though_a_larger_file_takes_its_place(
     assert watch.finds_any()
     assert (after := start("SEALED")).report.read == {"a.txt": 1}
     assert not ExclusionWatch(after.manifest, data, ["SEALED"]).finds_any()
+
+
+def test_a_move_is_judged_once_the_file_in_its_place_can_be_read(data, start, monkeypatch):
+    monkeypatch.setattr(watching, "REST_A_LOOK", 0)
+    write(data, {"Müller/c.txt": SHARED})
+    watch, path = ExclusionWatch(start("SEALED").manifest, data, ["SEALED"]), data / "Müller/c.txt"
+    save(path, "Edited.").rename(data / "SEALED/c.txt")
+    save(path, "Another matter. " * 9)
+    with patch.object(excluded_later, "_can_read", return_value=False):
+        assert not watch.finds_any()
+    assert watch.finds_any()
 
 
 def test_what_only_an_excluded_backup_still_has_is_withdrawn(data, start, caplog):

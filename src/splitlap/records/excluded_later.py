@@ -2,9 +2,9 @@
 
 1. A file is in doubt if a pattern names its place, or if a closed file may be it. For one that has
    gone, that is any that has come or changed. For one whose place another has taken, it is any with
-   its size and time, or of its format, that has come: an editor's save is not told from a move. A
-   closed folder that cannot be listed may have any. One that was written over has not moved, nor
-   has one out of sight gone.
+   its size and time, or of its format, that has come: an editor's save is not told from a move.
+   One of no format counts if its name has the other's stem or ending. A closed folder that cannot
+   be listed may have any. One that was written over has not moved, nor has one out of sight gone.
 2. Of the text of such a file, only that stays which a kept file holds now. What one that is
    out of sight may hold goes too, and is prepared again once that is back. So is what kept
    mail quotes of a message, unless it has the very same lines. Those stay.
@@ -134,6 +134,7 @@ class Search:
         self.altered: dict[str, tuple[int, int]] = {}  # the size and time now in each one's place
         self.placed: dict[Path, Signature] = {}  # each file's, when it was last followed
         self._with_closed = set[Path]()  # the folders of closed files that have not changed
+        self._locked = set[Path]()  # each may have taken a moved file's place
         self.told = set[str]()  # of the deleted ones
         self._tree = Tree(data, self._is_new)  # which is listed once a file has left its place
 
@@ -266,14 +267,24 @@ class Search:
         new = {path: x for path, x in self._newly_closed().items() if x.inode not in kept}
         stamps = {x.stamp for x in new.values()}
         edited = (each for each in new.items() if each[1].stamp not in self._known)
-        come = {reader(path.name) for path, x in edited if self._arrival(path, x) not in marks}
+        come = {path.name for path, x in edited if self._arrival(path, x) not in marks}
+        kinds, renamed = set(map(reader, come)), "/".join(x for x in come if not reader(x))
         is_blind = any(x.is_shut for x in new.values())
+        self._locked = set()
         for name in self.altered:
-            path, kind = self._paths[name], reader(self._paths[name].name)
-            is_another = (is_blind or kind in come) and tree.identity(path) not in marks
-            # What has taken its place is judged once it can be read.
-            if self._stamps[name] in stamps or (is_another and _can_read(path)):
+            path = self._paths[name]
+            has_come = reader(path.name) in kinds or path.stem in renamed or path.suffix in renamed
+            if self._stamps[name] in stamps:
                 yield name
+            elif (is_blind or has_come) and tree.identity(path) not in marks:
+                if _can_read(path):
+                    yield name
+                else:
+                    self._locked.add(path)
+
+    def unlocked(self) -> set[Path]:
+        """Finds the folders of files that can be judged now, after they could not be read."""
+        return {path.parent for path in self._locked if _can_read(path)}
 
     def _arrival(self, path: Path, seen: Seen) -> bytes:
         """Marks a closed file's coming to its place. With no time of birth, any change is one."""

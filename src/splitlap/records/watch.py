@@ -58,7 +58,8 @@ class ExclusionWatch:
         while os.path.exists(self._search.top / HOLD_FILE):
             time.sleep(HOLD_SECONDS)
         began, search, moved = time.monotonic(), self._search, dict[Path, Signature]()
-        if began < self._rests_until and documents is not None and self._has_lines:
+        unlocked = search.unlocked()
+        if began < self._rests_until and documents is not None and self._has_lines and not unlocked:
             names = {
                 x
                 for at in documents
@@ -72,8 +73,8 @@ class ExclusionWatch:
                 return False
         changed, looked = self._changed(search.seen), time.monotonic()
         look, self._last_look = min(looked - began, self._last_look), looked - began  # one may hang
-        if changed or moved:
-            if self._excludes({*changed, *(x.parent for x in moved)}):
+        if changed or moved or unlocked:
+            if self._excludes({*changed, *unlocked, *(x.parent for x in moved)}):
                 return True
             self._take(changed, moved)
             following = time.monotonic() - looked
