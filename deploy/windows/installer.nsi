@@ -83,6 +83,8 @@ Section
   SetOutPath "$INSTDIR\new"
   File /r /x __pycache__ /x *.pdb /x *.lib /x *.h /x conda-meta /x Library "${PYTHON}\*"
   File python311._pth  ; with it, this Python ignores any other on the box
+  SetOutPath "$INSTDIR\new\Lib\site-packages\splitlap\learning\kernels"
+  File "${PYTHON}\Lib\site-packages\splitlap\learning\kernels\*.h"  ; they name the builds
   SetOutPath "$INSTDIR"
   File stop.py
   File task.py

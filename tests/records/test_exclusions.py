@@ -489,6 +489,17 @@ def test_a_move_is_judged_once_the_file_in_its_place_can_be_read(data, start, mo
     assert watch.finds_any()
 
 
+def test_another_withdrawal_does_not_settle_a_move_that_cannot_yet_be_judged(data, start):
+    write(data, {"Müller/c.txt": SHARED, "d.txt": "Another note.", "e.txt": "A third note."})
+    start("SEALED")
+    save(path := data / "Müller/c.txt", "Edited.").rename(data / "SEALED/c.txt")
+    save(path, "Another matter. " * 9)
+    save(data / "d.txt", "Other words.")
+    with patch.object(excluded_later, "_can_read", lambda each: each != path):
+        assert "Müller/c.txt" in start("SEALED").report.read
+    assert "Müller/c.txt" not in start("SEALED").report.read
+
+
 def test_what_only_an_excluded_backup_still_has_is_withdrawn(data, start, caplog):
     write(data, {"Müller/c.txt": SHARED})
     before = start("SEALED", "*.bak")

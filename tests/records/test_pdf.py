@@ -450,3 +450,36 @@ def test_one_struck_digit_goes_and_its_neighbours_stay(written, at, meant):
     strike = b"0.6 w %.1f 603.5 m %.1f 603.5 l S " % (left, left + 7.2)
     text, _ = read_back("a.pdf", pdf(words(b"Pay %s now." % written) + strike))
     assert text == f"Pay {meant} now."
+
+
+def printed(lines, by_line):
+    """Bars part its cells, and slashes their lines."""
+    page, y = b"", 700
+    for row in (line.split("|") for line in lines):
+        cells = [cell.split("/") for cell in row]
+        pieces = [(at, n, x) for at, cell in enumerate(cells) for n, x in enumerate(cell) if x]
+        for at, n, text in sorted(pieces, key=lambda x: x[1] if by_line else x[0]):
+            page += words(text.encode(), 50 + 130 * at, y - 14 * n)
+        y -= 14 * max(map(len, cells))
+    return pdf(page)
+
+
+@pytest.mark.parametrize("by_line", [False, True])
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ["Date of/birth|Social security/number|Fee", "17 September/1911|512-44-/9087|50"],
+        ["Child|Date of/birth", "The eldest/son|17/September/1911", "Second|May 22,/1914"],
+        ["Work|Nurse", "Date of/birth|17 September/1911", "Social security/number|512-44-/9087"],
+    ],
+)
+def test_a_broken_value_is_whole_however_its_table_is_drawn(lines, by_line):
+    whole = "\n".join(lines).replace("-/", "-").replace("/", " ").replace("|", "\t")
+    assert read_back("a.pdf", printed(lines, by_line))[0] == whole
+
+
+@pytest.mark.parametrize(
+    "lines", [["Item|May|June", "Rent|12|2024", "Fee|-50|7"], ["Paid|1-4-2021", "Due|2-4-2021"]]
+)
+def test_the_figures_of_two_rows_are_no_broken_value(lines):
+    assert read_back("a.pdf", printed(lines, by_line=True))[0].count("\n") == len(lines) - 1

@@ -211,10 +211,12 @@ def test_true_and_false_are_answers_unless_the_row_has_another(name):
     assert read(PAIR | {"chosen": "False", "rejected": "True"}, name=name)[0] == []
 
 
-@pytest.mark.parametrize("value", ["No", "=LOWER(B1)"])
-def test_a_rating_that_cannot_be_seen_holds_its_row_back(value):
+@pytest.mark.parametrize(
+    ("name", "value"), [("Helpful", "No"), ("Helpful", "=LOWER(B1)"), ("Would send", "No")]
+)
+def test_a_rating_that_cannot_be_seen_holds_its_row_back(name, value):
     sheet, file = (book := openpyxl.Workbook()).active, io.BytesIO()
-    for row in ("Prompt", "Completion", "Helpful"), ("Due?", WRONG, value), ("When?", RIGHT):
+    for row in ("Prompt", "Completion", name), ("Due?", WRONG, value), ("When?", RIGHT):
         sheet.append(row)
     sheet.column_dimensions["C"].hidden = value == "No"
     book.save(file)

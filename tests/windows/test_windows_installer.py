@@ -29,6 +29,9 @@ def test_an_installed_office_trains_from_its_page_through_an_upgrade(wine, site,
     (site.data["windows"] / "Sealed.txt").write_text("Never to be disclosed.")
 
     assert wine.launch(setup, "/S") == 0
+    kernels = "python/Lib/site-packages/splitlap/learning/kernels"
+    packed = {x.name for x in (wine.home / kernels).glob("*.*")}
+    assert packed and packed == {x.name for x in (program / kernels).glob("*.*")}
     assert (user / "Desktop/splitlap.lnk").exists()
     assert wine.launch("reg", "query", STARTS, "/v", "splitlap") == 0
     task = wine.prefix / f"drive_c/windows/system32/tasks/splitlap-{getpass.getuser()}"

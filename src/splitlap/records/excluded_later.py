@@ -218,7 +218,7 @@ class Search:
             time.sleep(SAVE_SECONDS)
             self.follow(dict(self.seen))
             found = self.judge(self.doubted())
-            if found and not self._unseen:
+            if found and not (self._unseen or self._locked):
                 found = found._replace(settled={self._arrival(*each) for each in closed.items()})
         if not found:
             self._name_deleted()

@@ -96,7 +96,6 @@ def test_no_piece_stays_of_what_is_too_wide_for_a_cell_with_no_rules(tagged, mis
 
 
 @needs_libreoffice
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is no longer beside its label")
 def test_a_birth_goes_that_a_wrapped_value_has_pushed_down_in_a_form_with_no_rules(
     tagged, forms, mistakes
 ):

@@ -70,3 +70,21 @@ def test_a_birth_goes_that_kept_mail_quotes_without_its_question(office, tagged)
     (share,) = prepare_offices(job, run).values()
     snapshot = open_snapshot(share, node, office.model, job, 1, office._tokeniser)
     assert "03/10/1971" not in "".join(office.texts(snapshot))
+
+
+@pytest.mark.parametrize(
+    ("body", "goes"),
+    [
+        ("Heard 04/05/2024.\nIt is {}.\n\n> Hello. What is her date of birth? Thanks.", True),
+        ("> When was she born?\n{}\n> And the hearing?\n04/05/2024", True),
+        ("See you 04/05/2024.\n\n> It is {}.\n>> Please confirm your date of birth.", True),
+        ("It was {}, and not 04/05/2024.\n\n> When was the birth certificate lost?", False),
+    ],
+)
+def test_a_birth_goes_from_a_reply_whose_question_is_only_quoted(office, tagged, body, goes):
+    mail = "From: a@example.com\nSubject: Re: Form\n\n" + body.format("03/10/1971")
+    write_file(office.folder / "data/re.eml", mail.encode())
+    (node := office.folder / "node").mkdir()
+    where = office.folder / "data", node, office.model, office.job, 1, office._tokeniser
+    taught = "".join(office.texts(open_snapshot(*where)))
+    assert ("03/10/1971" not in taught) == goes and "04/05/2024" in taught

@@ -47,7 +47,7 @@ from splitlap.records.formats.pdf_layout import Page
 from splitlap.records.formats.pdf_marks import Box, Marks, Run
 from splitlap.records.formats.pdf_tables import walled
 from splitlap.records.formats.pdf_ticks import ticks
-from splitlap.records.formats.pdf_unruled import implied_lines
+from splitlap.records.formats.pdf_unruled import implied_lines, redrawn
 
 LONGEST_TEXT = 2**24  # characters
 MOST_PAGES = 10_000
@@ -188,7 +188,7 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
         problems.append(COMMENTS)
     _, bottom, _, top = _turn_box(frame, angle)
     lines_drawn = [_turn_box(box, angle) for box in marks.of_kind("line")]
-    words = list(walled(words, lines_drawn))
+    words = list(walled(redrawn(words), lines_drawn))
     if implied := list(implied_lines([x for x in words if not x.walls])):
         words = list(walled(words, lines_drawn := lines_drawn + implied))
     rules = [Rule(x0, x1, y0) for x0, y0, x1, y1 in lines_drawn if x1 - x0 > 10 * (y1 - y0)]

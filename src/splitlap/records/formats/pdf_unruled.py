@@ -1,8 +1,10 @@
 """Gives rules to a table that has none, if the file draws its wrapped cells one after another.
 
 It is then read as a ruled one, in which each value is whole and stands under its whole heading.
+Two columns, or a file that draws line by line, show too little. There a broken date or number must.
 """
 
+import re
 from collections.abc import Iterator
 from itertools import groupby, pairwise
 
@@ -16,8 +18,57 @@ from splitlap.records.formats.pdf_tables import (
 )
 
 WIDEST_PITCH = 1.6  # of a cell's lines, in letters' sizes
+MONTH = (
+    r"(?:(?:Jan|Febr?)(?:uary)?|Mar(?:ch)?|Apr(?:il)?|May|June?|July?|Aug(?:ust)?|Oct(?:ober)?"
+    r"|(?:Sept?|Nov|Dec)(?:ember)?)\.?"
+)
+DAY = r"\d\d?(?:st|nd|rd|th)?"
+# Without its spaces. A month over a figure may be a column's heading, so that needs its comma.
+VALUE = re.compile(rf"(?:{DAY}{MONTH},?|{MONTH}{DAY},)(?:\d{{4}})?|\d+(?:[-/]\d+)+[-/]?", re.I)
 
 Cells = list[Row]  # a table's row
+
+
+def redrawn(words: list[Word]) -> list[Word]:
+    """Gives them the order of cell after cell, where a table is drawn line by line and wraps."""
+    table, moved = list[Cells](), dict[Word, Word]()
+    for row in [*_drawn_rows(words), []]:
+        if table and not (row and _is_below(table[-1], row)):
+            moved |= {old: new for each in _rejoined(table) for old, new in _in_order(each)}
+            table = []
+        table.append(row)
+    return [moved.get(word, word) for word in words]
+
+
+def _rejoined(lines: list[Cells]) -> list[Cells]:
+    """Finds the rows of several lines. Beside a broken value, lower case goes on with a heading."""
+    found, has_value = [lines[0]], False
+    for line in lines[1:]:
+        above = found[-1]
+        homes = [next((x for x in above if _goes_on(x, cell)), []) for cell in line]
+        pairs = [*zip(homes, line, strict=True)] if all(homes) and len(above) > 1 else []
+        breaks_value = any(_is_broken_value(x + y) and not _follows_figure(x, y) for x, y in pairs)
+        has_value |= breaks_value
+        if breaks_value or (pairs and all(x[0].text.islower() for x in line)):
+            found[-1] = [x + [w for home, y in pairs if home is x for w in y] for x in above]
+        else:
+            found.append(line)
+    return [row for row in found if has_value and row not in lines]
+
+
+def _in_order(row: Cells) -> Iterator[tuple[Word, Word]]:
+    first, lines = row[0][0].order, [line for cell in row for line in rows(cell)]
+    for at, line in enumerate(lines):
+        yield from ((word, word._replace(order=first + at / len(lines))) for word in line)
+
+
+def _is_broken_value(cell: Row) -> bool:
+    return bool(VALUE.fullmatch("".join(word.text for word in cell))) and len(rows(cell)) > 1
+
+
+def _follows_figure(above: Row, below: Row) -> bool:
+    """As the next row's own value may."""
+    return above[-1].text[-1:].isdigit() and not below[0].text[:1].isalpha()
 
 
 def implied_lines(words: list[Word]) -> Iterator[tuple[float, float, float, float]]:
@@ -25,10 +76,12 @@ def implied_lines(words: list[Word]) -> Iterator[tuple[float, float, float, floa
     for table, columns in _tables(words):
         margin = table[0][0][0].size / 2
         sides = [each.left - margin for each in columns]
-        # Nothing shows where the last column ends, so it is at least as wide as the narrowest.
-        narrowest = min(right - left for left, right in pairwise(sides))
-        sides.append(max(columns[-1].right + margin, sides[-1] + narrowest))
-        if any(_wraps(cell, sides) for row in table for cell in row):
+        # Only a broken value shows where the last column ends. Else it is not the narrowest.
+        is_full = any(_is_broken_value(x[-1]) and _reach(x[-1]).meets(columns[-1]) for x in table)
+        least = 0 if is_full else min(right - left for left, right in pairwise(sides))
+        sides.append(max(columns[-1].right + margin, sides[-1] + least))
+        is_sure = len(columns) >= FEWEST_COLUMNS or any(map(_is_a_form, table))
+        if is_sure and any(_wraps(cell, sides) for row in table for cell in row):
             levels = [max(x[0].y + 0.9 * x[0].size for x in row) for row in table]
             levels.append(_lowest(table[-1]) - margin / 2)
             yield from ((x, levels[-1], x, levels[0]) for x in sides)
@@ -46,9 +99,16 @@ def _tables(words: list[Word]) -> Iterator[tuple[list[Cells], list[Reach]]]:
         if table and is_row and keeps and _is_below(table[-1], row):
             table, columns = [*table, row], sorted({*bands.values()})
             continue
-        if len(table) > 1:
+        if len(table) > 1 or (len(columns) == 2 and _is_a_form(table[0])):
             yield table, columns
-        table, columns = ([row], own) if is_row and len(row) >= FEWEST_COLUMNS else ([], [])
+        table, columns = ([row], own) if is_row else ([], [])
+
+
+def _is_a_form(row: Cells) -> bool:
+    """Whether a value is broken, or the values have more lines than the labels beside them."""
+    labels, values = rows(row[0]), rows(row[-1])
+    has_labels = len(values) > len(labels) > 1 and all(x[-1].text.endswith(":") for x in labels)
+    return has_labels or any(map(_is_broken_value, row))
 
 
 def _drawn_rows(words: list[Word]) -> list[Cells]:

@@ -19,7 +19,8 @@ PHRASE = 8  # words; shorter ones recur, and so add up to sentences that nobody 
 OWN_WORDS = 6  # two threads may well share a shorter sentence
 FILTER_BYTES = 2**26
 LINK = re.compile(r"<(mailto|https?|tel):[^<>]*>|\[(cid|image):[^\[\]]*\]")
-QUOTE_MARK = "> "
+QUOTE_MARK = "> "  # also opens a label that is what its field replies to
+OF_BIRTH = re.compile(r"birth|\bborn\b|\bd[./]?o[./]?b\b", re.I)
 MARKS = re.compile(r" {0,3}((?:> ?)*)(?![=\d$£€])")
 # A date tells an attribution from "On appeal, the judge wrote:".
 VERB = r"wrote|schrieb[^\n]{0,200}|écrit ?|escribió"
@@ -74,11 +75,20 @@ def mail(
         else:
             own = first
         quoted += earlier
+    tables = [*tables, *_answered([x for x in (own, *quoted) if x])]
     if own or not (quoted or forwarded):
         own = tidy(f"{subject}\n\n{own}")
     yield from doubts[:1]
     if own or any(quoted):
         yield None, Mail(own, tuple(filter(None, quoted)), tuple(tables))
+
+
+def _answered(messages: list[str]) -> Iterator[Table]:
+    """Labels each with what the one that it quotes says of a birth, since they are learnt apart."""
+    for reply, earlier in pairwise(messages):
+        sentences = SENTENCE.findall(earlier) if OF_BIRTH.search(earlier) else ()
+        for sentence in filter(OF_BIRTH.search, sentences):
+            yield Table(((reply,),), QUOTE_MARK + sentence)
 
 
 def _messages(text: str, to: str, doubts: list[Found], marked: bool) -> list[str]:

@@ -37,7 +37,14 @@ from splitlap.records.formats.found import (
 from splitlap.records.formats.shapes import Theme
 from splitlap.records.formats.xlsx_overlays import Overlays, sheet_parts
 from splitlap.records.layouts import names_a_document
-from splitlap.records.ratings import ROW_WEIGHTS, UNCLEAR, Rating, marks, may_rate_a_note
+from splitlap.records.ratings import (
+    ROW_WEIGHTS,
+    UNCLEAR,
+    Rating,
+    is_verdict,
+    marks,
+    may_rate_a_note,
+)
 
 THEME = ("lt1", "dk1", "lt2", "dk2", *(f"accent{number}" for number in range(1, 7)))
 CONDITIONAL = (
@@ -104,7 +111,9 @@ def _with_unseen_marks(
             if not (may_rate_a_note(name := names.get(column, ""), value) or has_chats):
                 continue
             is_weight = name in ROW_WEIGHTS and value != 1
-            if is_weight or any(x.rating is not Rating.PLAIN for x in marks({name: value})):
+            ratings = {x.rating for x in marks({name: value})}
+            is_unread = has_chats and not ratings and is_verdict(value)
+            if is_weight or is_unread or ratings - {Rating.PLAIN}:
                 where = f"column {get_column_letter(column)} is hidden or has no stored result"
                 held[row] = Unusable(f"{UNCLEAR}, since {where}; show it, and save it again")
     return held

@@ -62,7 +62,7 @@ def spaced_columns(text: str) -> Iterator[Span]:
             spare = 2 if dates else spare - 1
             if dates and LEADS_TO_EVENT.fullmatch(line[0], 0, dates[0].start()):
                 del dates[0]
-            for date in _earliest(dates):
+            for date in earliest(dates):
                 yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
 
 
@@ -77,7 +77,7 @@ def _above_labels(text: str) -> Iterator[Span]:
                 yield Span(*date.span(), Kind.BIRTH)
 
 
-def _earliest(dates: list[re.Match[str]]) -> list[re.Match[str]]:
+def earliest(dates: list[re.Match[str]]) -> list[re.Match[str]]:
     """With every date whose year has two digits, since its century is a guess."""
     years = [int(max(re.findall(r"\d+", date[0])[::-1], key=len)) for date in dates]
     first = min((y if y > 99 else y + (1900 if y >= 50 else 2000) for y in years), default=0)

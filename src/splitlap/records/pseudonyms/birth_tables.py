@@ -7,8 +7,14 @@ it, and its event in a chronology.
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
-from splitlap.records.pseudonyms.birth_lines import FULL_NAME, SPACED_HEADING, without_cells
-from splitlap.records.pseudonyms.births import ANY_DATE, is_name
+from splitlap.records.formats.threads import QUOTE_MARK
+from splitlap.records.pseudonyms.birth_lines import (
+    FULL_NAME,
+    SPACED_HEADING,
+    earliest,
+    without_cells,
+)
+from splitlap.records.pseudonyms.births import ANY_DATE, asks_birth, is_name
 from splitlap.records.pseudonyms.cells import Cell, Layout, Row, paired
 from splitlap.records.pseudonyms.patterns import (
     BORN,
@@ -55,7 +61,10 @@ MAY_LABEL_BIRTH = compiled(
 def in_tables(layout: Layout) -> Iterator[Span]:
     text = layout.text.translate(DASHES)
     for label, value in layout.fields:
-        if _is_label(Cell(0, 0, label)):
+        if label.startswith(QUOTE_MARK):
+            dates = [*ANY_DATE.finditer(text, value.start, value.end)] if asks_birth(label) else []
+            yield from (Span(*date.span(), Kind.BIRTH) for date in earliest(dates))
+        elif _is_label(Cell(0, 0, label)):
             yield from _values_in(text, value)
     if not NAMES_BIRTH.search(text):
         return

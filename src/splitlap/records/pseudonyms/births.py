@@ -70,10 +70,12 @@ def has_bound(texts: list[str], spans: list[list[Span]]) -> bool:
 
 def birth_answer(question: str, text: str) -> Iterator[Span]:
     """The first date of a message, if the one before asks when someone was born."""
-    if (date := _first_date(text)) and ASKS_BIRTH.search(
-        " ".join(UNSPOKEN.sub("", question[-LONGEST_QUESTION:]).split())
-    ):
+    if (date := _first_date(text)) and asks_birth(question):
         yield Span(*date.span(date.lastindex or 0), Kind.BIRTH)
+
+
+def asks_birth(text: str) -> bool:
+    return bool(ASKS_BIRTH.search(" ".join(UNSPOKEN.sub("", text[-LONGEST_QUESTION:]).split())))
 
 
 def _first_date(text: str) -> re.Match[str] | None:
