@@ -483,3 +483,12 @@ def test_a_broken_value_is_whole_however_its_table_is_drawn(lines, by_line):
 )
 def test_the_figures_of_two_rows_are_no_broken_value(lines):
     assert read_back("a.pdf", printed(lines, by_line=True))[0].count("\n") == len(lines) - 1
+
+
+def test_cells_may_stand_in_the_middle_of_their_row():
+    page = words(b"Child", 50, 700) + words(b"Notes", 150, 700) + words(b"Born", 350, 700)
+    page += words(b"Eldest", 50, 672)
+    for at, line in enumerate([b"Lives with her aunt", b"in the term, and", b"at weekends"]):
+        page += words(line, 150, 686 - 14 * at)
+    read = read_back("a.pdf", pdf(page + words(b"10/03/1910", 350, 672)))[0]
+    assert read.endswith("\nEldest\tLives with her aunt in the term, and at weekends\t10/03/1910")

@@ -123,6 +123,8 @@ def _drawn_rows(words: list[Word]) -> list[Cells]:
                 if len(row) == 1 and len(level) < len(row[0]):  # the lines above were a title's
                     found[-1:] = [row[0][: -len(level)]], (row := [level])
                 row.append(piece)
+            elif row and first.left > _reach(row[-1]).right and first.y > _lowest(row):
+                row.append(piece)  # in the middle or at the foot of its row
             elif row and _goes_on(row[-1], piece):
                 row[-1] += piece
             else:
@@ -136,7 +138,7 @@ def _goes_on(cell: Row, piece: Row) -> bool:
 
 
 def _is_below(above: Cells, row: Cells) -> bool:
-    first = row[0][0]
+    first = max((cell[0] for cell in row), key=lambda word: word.y)
     return first.size < _lowest(above) - first.y < WIDEST_DROP * first.size
 
 
