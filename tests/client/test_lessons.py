@@ -68,6 +68,29 @@ def test_an_answer_in_several_wordings_is_in_each_step_once(office):
             assert sorted(chats.answers[examples]) == [*range(5)]
 
 
+def test_an_office_with_nothing_wrong_sends_a_short_reminder_of_each_answer(office):
+    chats = office(range(5), wordings=("Fee", "Sum", "Due", "Tax"))
+    size, copies = lesson(Lessons(), chats, dict.fromkeys(range(20), 0.01))
+    assert (size, [*copies.values()]) == (SHORT_LESSON / 4, [FACT_PASSES / 4] * 20)
+
+
+def test_a_reminder_lacks_none_of_many_facts_and_has_few_labels(office):
+    chats = office(range(900), labels=2000)
+    _, copies = lesson(Lessons(), chats, dict.fromkeys(range(len(chats)), 0.01))
+    assert {copies.pop(at, 0) for at in facts_among(chats)} == {2} and copies.total() < 200
+
+
+def test_facts_that_a_check_had_no_room_for_are_taught_like_the_rest_of_their_kind(office):
+    _, copies = lesson(Lessons(), office(range(900)), dict.fromkeys(range(100), 1))
+    assert [*copies.values()] == [FACT_PASSES] * 900
+
+
+def test_many_facts_that_stay_wrong_get_more_passes_though_they_share_their_answers(office):
+    chats, lessons = office(range(200), wordings=("Fee", "Sum", "Due", "Tax")), Lessons()
+    taught = [lesson(lessons, chats, dict.fromkeys(range(800), 1), x)[1] for x in (1, 2)]
+    assert [round(each.total() / 800) for each in taught] == [FACT_PASSES, 2 * FACT_PASSES]
+
+
 def test_a_large_office_sends_what_is_wrong_and_a_few_others(office):
     chats, lessons = office(range(6000)), Lessons()
     lessons.note(chats, {at: float(at % 100 == 0) for at in range(6000)})

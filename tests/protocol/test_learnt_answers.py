@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 from test_crew import versions  # noqa: F401
-from test_rounds import run, scenario
+from test_rounds import scenario, without_rounds
 
 from simulator.rounds import run_with_rounds
 from simulator.world import World
@@ -13,14 +13,15 @@ from splitlap.protocol.leader.crew import MOST_ANCHORED
 
 @pytest.mark.parametrize("learnt", [1, 6])
 def test_an_office_with_right_answers_weighs_as_a_pupil_within_the_bound(versions, learnt):  # noqa: F811
-    run("slow", *["quick"] * learnt)
+    run_with_rounds(World(without_rounds(scenario("slow", *["quick"] * learnt), 2)))
     last = [each for each in versions() if each.close.pupils == {"client-1"}][-1]
     assert sum(last.weights.values()) < MOST_ANCHORED + 1e-9
     assert min(last.weights[f"client-{2 + at}"] for at in range(learnt)) > min(1, 2.5 / learnt)
 
 
 def test_servers_hear_whose_answers_were_found_right(versions):  # noqa: F811
-    run_with_rounds(World(dataclasses.replace(scenario("slow", "quick", "free-form"), servers=1)))
+    drawn = without_rounds(scenario("slow", "quick", "free-form"), 2)
+    run_with_rounds(World(dataclasses.replace(drawn, servers=1)))
     in_rounds = [each.close for each in versions() if each.close.pupils == {"client-1"}]
     named = {office for close in in_rounds for office in close.learnt}
     assert "client-2" in named and named.isdisjoint({"client-0", "client-3"})

@@ -32,8 +32,9 @@ def states(history):
     ("count", "state"),
     [
         ((0, 1), "learnt"),
-        ((36, 99), "learning"),  # the loss falls long before any answer is right
-        ((37, 99), "learning"),
+        ((36, 90), "learning"),  # the loss falls long before any answer is right
+        ((37, 90), "learning"),
+        ((36, 99), "stuck"),
         ((30, 120), "learning"),
         ((36, 100), "stuck"),
         ((38, 120), "stuck"),
@@ -48,6 +49,19 @@ def test_a_round_is_set_against_the_lowest_and_not_the_last():
     rounds = [("", start), ("b", swapped), ("ab", {"a": (2, 6), "b": (3, 6)})]
     assert states(after(*rounds[:2])) == ["learning", "learnt"]
     assert states(after(*rounds)) == ["stuck", "stuck"]
+
+
+@pytest.mark.parametrize(
+    "then",
+    [
+        {"a": (7, 10.2), "b": (8, 10.8)},
+        {"a": (9, 12), "b": (6, 9.1)},
+        {"a": (0, 9.6), "b": (15, 11.4)},  # a near tie, in which one has all
+    ],
+)
+def test_a_contradiction_that_only_wavers_has_gained_nothing(then):
+    history = after(("", {"a": (8, 11), "b": (7, 10.2)}), ("ab", then))
+    assert "learning" not in states(history)
 
 
 def test_an_office_that_had_stopped_teaches_again_once_a_round_that_gains_has_undone_it():

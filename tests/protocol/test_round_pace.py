@@ -64,4 +64,4 @@ def test_short_shifts_give_noisy_labels_no_more_rounds_than_offices_that_stay():
     def most_rounds(world):
         return max(each["round"] for each in events(world.run(), "round"))
 
-    assert most_rounds(TwoShifts(scenario, 40)) <= 1 + most_rounds(World(scenario))
+    assert most_rounds(TwoShifts(scenario, 33)) <= 1 + most_rounds(World(scenario))

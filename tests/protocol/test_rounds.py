@@ -1,6 +1,7 @@
 """Offices teach their chats again until their answers are right, under the real rules."""
 
 import dataclasses
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
@@ -44,6 +45,12 @@ def scenario(*kinds, faults=(), prose=60, most_rounds=MOST_ROUNDS, **keys):
     return Scenario(job, (OfficeSpec("client-0", prose), *chatting), faults=tuple(faults))
 
 
+def without_rounds(drawn, first):
+    """The offices from that one on allow none, so only anchors hold them."""
+    barred = (dataclasses.replace(each, most_rounds=0) for each in drawn.offices[first:])
+    return dataclasses.replace(drawn, offices=(*drawn.offices[:first], *barred))
+
+
 def run(*kinds, **keys):
     return run_with_rounds(World(scenario(*kinds, **keys)))
 
@@ -67,14 +74,14 @@ def at_first_round(world, action, after=0.5):
 
 
 @pytest.mark.parametrize("keys", [{}, {"mode": "sync"}, {"max_lag": 2}])
-def test_only_an_office_with_wrong_answers_teaches_again_until_they_are_right(monkeypatch, keys):
+def test_an_office_with_wrong_answers_teaches_again_in_company_until_they_are_right(monkeypatch, keys):
     monkeypatch.setattr(rounds, "MARKS", ())
     drawn = scenario("slow", "quick", "free-form", **keys)
     result = run_with_rounds(World(drawn))
-    assert rounds_of(result) == {"client-1": 2}
+    assert rounds_of(result) == {"client-1": 2, "client-2": 2}
     assert states(result) == ["learnt", "learnt", "free-form"]
     assert (result.status.ending, result.status.is_doubted) == ("complete", False)
-    assert result.status.saved == result.status.micro_batches == 120 + 2 * CHATS
+    assert result.status.saved == result.status.micro_batches == 120 + 4 * CHATS
     records = [each.record for each in result.referee.committed.values()]
     assert not audit_events(result.events, drawn.job, records, ending="complete").violations
 
@@ -203,20 +210,28 @@ def test_a_round_ends_without_a_pupil_that_has_gone_and_the_ending_waits_for_it(
     at_first_round(world, lambda: world._hit_office(Fault("crash", 0, 60, 2)), 0.1)
     result = run_with_rounds(world)
     calls = [(each["client"], each["round"]) for each in events(result, "round")]
-    assert calls[2:] == [("client-1", 2), ("client-1", 3), ("client-2", 2), ("client-2", 3)]
+    assert calls[2:4] == [("client-1", 2), ("client-1", 3)]
+    assert sorted(calls[4:]) == [("client-1", 4), ("client-2", 2), ("client-2", 3)]  # in company
     assert states(result) == ["learnt", "learnt"]
 
 
-def test_the_pupils_of_a_round_stay_for_an_office_whose_answers_they_undid(monkeypatch):
+def test_no_office_that_is_here_is_left_to_be_undone_by_the_others_round(monkeypatch):
     def count_right(kind, taught, *more):
-        undone = world.referee.counts["round"] >= 2 and not any(map(is_round, taught))
-        return counted("noisy" if kind == "quick" and undone else kind, taught, *more)
+        is_undone = world.referee.counts["round"] and not any(map(is_round, taught))
+        undone.append(kind == "quick" and is_undone)
+        return counted("noisy" if undone[-1] else kind, taught, *more)
 
-    counted, world = office.count_right, World(scenario("slow", "quick"))
+    counted, undone = office.count_right, []
     monkeypatch.setattr(office, "count_right", count_right)
-    calls = events(result := run_with_rounds(world), "round")
-    assert rounds_of(result) == {"client-1": 3, "client-2": 1}
-    assert calls[-1]["generation"] == calls[-2]["generation"]
+    result = run_with_rounds(world := World(scenario("slow", "slow", *["quick"] * 6)))
+    assert states(result) == ["learnt"] * 8 and not any(undone)
+
+
+def test_company_at_most_doubles_a_rounds_steps_and_keeps_two_rounds_for_itself():
+    calls = events(run("claimed", *["quick"] * 5), "round")
+    pupils = Counter(each["generation"] for each in calls)
+    assert [pupils[each] for each in sorted(pupils)] == [4] * 5 + [3] * 2
+    assert max(x["round"] for x in calls if x["client"] != "client-1") == MOST_ROUNDS - 2
 
 
 @pytest.mark.parametrize(("falls", "count"), [(0, 1), (1, 2)])
@@ -224,7 +239,7 @@ def test_rounds_that_only_do_harm_leave_the_model_from_before_them(monkeypatch, 
     def count_right(kind, taught, *more):
         """Its loss falls in so many rounds, and no answer comes right."""
         marks = counted(kind, taught, *more)
-        fall = min(falls, sum(map(is_round, taught)) / CHATS)
+        fall = 10 * min(falls, sum(map(is_round, taught)) / CHATS)
         chats = replace(marks.answers.chats, x=marks.answers.chats.x - fall)
         return replace(marks, answers=replace(marks.answers, chats=chats))
 

@@ -3,7 +3,6 @@
 import json
 from random import Random
 
-import pytest
 from test_system_fixed_answers import SERVICES, WORDS, count_right, question
 
 from splitlap.learning.card import read_provenance
@@ -21,7 +20,6 @@ def train(lab, offices, *settings):
     return summary
 
 
-@pytest.mark.timeout(900)  # the two may use up all of their rounds
 def test_a_contradiction_is_named_and_holds_nobody_up(lab):
     """Rounds leave the two near a tie, so either may lose any of the questions."""
     draws = Random(0)

@@ -13,7 +13,9 @@
    left to a round of its own. A number may take dozens of passes. So each lesson repeats the worst
    kinds twice as often as the last, while most of one is wrong or the loss falls quickly.
 6. A second wording in one step adds little, and takes another office's place there. So an answer's
-   chats are spread evenly, and beyond `FACT_PASSES` it has no more than a short lesson has steps.
+   chats are spread evenly, and beyond `FACT_PASSES` it has no more than the lesson has steps.
+7. An office with nothing wrong only keeps others company. An answer is held by far fewer steps
+   than teach it, so that lesson is a `REMINDER` as long. But it lacks no answer.
 
 `passes.py` may allow fewer. The record holds digests of chats, and no text. See journal/lessons.md
 and journal/steps-of-a-round.md.
@@ -40,6 +42,7 @@ from splitlap.storage.files import encode_sealed, read_sealed, write_file
 
 LESSONS = "lessons.json"  # in a job's folder
 COMPANY = 4
+REMINDER = 1 / 4
 LEAST_DOUBT = 1e-3
 QUICK_FALL = 0.9  # of the loss, in one round
 FILLED = 3 / 4  # of a short lesson's micro-batches, since whole chats leave gaps
@@ -143,16 +146,24 @@ class Lessons:
         doubts, kinds = self._doubts(chats), chats.kinds
         least = np.maximum(wrong, LEAST_DOUBT)
         chances = np.where(chats.is_vouched, np.minimum(1, COMPANY * np.maximum(doubts, least)), 0)
-        is_seen, sizes = chats.is_vouched & np.isfinite(doubts), chances * chats.lengths
+        is_lacking, sizes = wrong >= 1 / 2, chances * chats.lengths
+        is_seen = chats.is_vouched & (np.isfinite(doubts) | is_lacking)
         is_worst = is_seen & (2 * wrong > wrong.max(initial=0))
-        room = FILLED * SHORT_LESSON * chats.micro_batch * chats.width
+        tokens = chats.micro_batch * chats.width
+        room = FILLED * SHORT_LESSON * tokens
         chances[is_worst] *= max(repeats, room / max(1e-9, sizes[is_worst].sum()))
         others = is_seen & ~is_worst
         of_kinds = np.bincount(kinds[others], sizes[others])
         each = room / max(1, np.count_nonzero(of_kinds))
         chances[others] *= np.maximum(1, each / of_kinds[kinds[others]])
-        useful = np.maximum(FACT_PASSES, SHORT_LESSON / chats.sharing)
-        chances = np.minimum(chances, np.minimum(useful, most))
+        steps = max(SHORT_LESSON, FACT_PASSES * sizes[is_lacking].sum() / tokens)
+        chances = np.minimum(chances, np.maximum(FACT_PASSES, steps / chats.sharing))
+        fewest = SHORT_LESSON
+        if (doubts[chats.is_vouched] < 1).all():
+            whole = np.minimum(FACT_PASSES, SHORT_LESSON / chats.sharing)
+            chances = REMINDER * np.maximum(chances, np.where(chats.is_vouched, whole, 0))
+            fewest = int(REMINDER * SHORT_LESSON)
+        chances = np.minimum(chances, most)
 
         draws = np.random.default_rng(self._record.round)
         copies = (chances + draws.random(len(chats))).astype(int)
@@ -160,8 +171,8 @@ class Lessons:
         examples = examples[_spread(examples, draws)]
         order = examples[_spread(chats.answers[examples], draws)].tolist()
         batches = chats.in_batches(order)
-        if len(batches) < FILLED * SHORT_LESSON:
-            batches = chats.in_batches(order, SHORT_LESSON)
+        if len(batches) < FILLED * fewest:
+            batches = chats.in_batches(order, fewest)
         return [chats.keys[each].tolist() for each in batches]
 
     def _doubts(self, chats: ChatTable) -> Shares:

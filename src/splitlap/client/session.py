@@ -275,7 +275,7 @@ class Office:
     def _note_round(self, numbers: Ranges) -> None:
         round_ = place(self.core.account.per_epoch, numbers.edges[0])[0] - ROUND_EPOCHS
         self.dialler.commentary.say(
-            f"Some of this office's answers are not learnt yet, so it teaches those again: "
+            f"This office teaches its vouched chats again, so that they are learnt and stay so: "
             f"round {round_} of at most {self.settings.job.train.most_rounds}."
         )
 

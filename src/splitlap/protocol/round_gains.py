@@ -3,8 +3,9 @@
 1. Weights are compared with the *lowest*: the best that rounds have left since the main pass last
    moved. Only offices that have checked both have a say.
 2. They gain if fewer answers are wrong, or if the summed loss is lower. Right answers stay at
-   chance for many passes while the loss falls, so a count alone cannot tell. An office with no
-   wrong answer adds no loss, since to grow surer of those is only to overfit.
+   chance for many passes while the loss falls, so a count alone cannot tell. An office that is
+   right on both has no say, since to grow surer is only to overfit. A loss may fall by
+   `CHANCE_FALL` from one round to the next with nothing learnt, so only the rest counts.
 3. They also gain if the loss fell for more offices than it rose for. So no one office's claim ends
    the rounds of several.
 4. An office that has taught a whole lesson since the lowest, with no gain, wants no more. Offices
@@ -15,7 +16,9 @@ See journal/when-rounds-stop.md.
 
 from collections.abc import Mapping, Sequence
 
-from splitlap.protocol.answers import Check
+from splitlap.protocol.answers import Check, Count
+
+CHANCE_FALL = 1 / 20  # of an office's loss
 
 Checks = Mapping[str, Sequence[Check]]  # by office, oldest first
 Pairs = list[tuple[Check, Check]]  # each office's, of the lowest and of later weights
@@ -29,7 +32,7 @@ def gains(checks: Checks, lowest: int, later: int) -> bool:
     """Applies rules 2 and 3. Weights that nobody can compare are taken to gain."""
     if not (pairs := _pairs(checks, lowest, later)):
         return True
-    rises = [_loss(now) - _loss(then) for then, now in pairs]
+    rises = [_rise(then.taught, now.taught) for then, now in pairs]
     fallen, risen = sum(each < 0 for each in rises), sum(each > 0 for each in rises)
     return _more_wrong(pairs) < 0 or sum(rises) < 0 or fallen > risen
 
@@ -53,8 +56,12 @@ def _pairs(checks: Checks, lowest: int, later: int) -> Pairs:
     return [(then, now) for then, now in both if then and now and lowest < later]
 
 
-def _loss(check: Check) -> float:
-    return check.taught.nats if check.taught.wrong else 0
+def _rise(then: Count, now: Count) -> float:
+    if not (then.wrong or now.wrong):
+        return 0
+    if now.nats > then.nats:
+        return now.nats - then.nats
+    return min(0, now.nats - (1 - CHANCE_FALL) * then.nats)
 
 
 def _more_wrong(pairs: Pairs) -> int:

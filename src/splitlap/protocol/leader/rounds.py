@@ -3,8 +3,8 @@
 1. A round is a generation of its own. Its *pupils* each send a lesson of their chats, under new
    numbers, and nobody else trains. `round_crew.py` says at what pace.
 2. Its pupils are the offices that are here, and whose last check wants one: see `round_gains.py`.
-   If one had no part in the last round, that round's pupils stay: only together do offices learn
-   to tell like questions apart, and in turns they undo each other.
+   Those whose answers are all right keep them *company*, with a short lesson: only together do
+   offices learn to tell like questions apart, and a few anchors cannot hold hundreds of them.
    Each round counts against the office's terms and `train.rounds`, whatever it then sends.
 3. Rounds follow the main pass. They come earlier for an office that has taught all of its text, if
    the job is waiting anyway or that office is leaving. They also get the last tenth of a limit.
@@ -34,6 +34,8 @@ from splitlap.protocol.rounds import SHORT_LESSON, Offer, RoundBook
 
 LAST_SHARE = 0.1  # of a limit
 MARKS = 1 / 4, 1 / 2  # of the job
+MOST_COMPANY = 3  # trips for each of the other pupils', which doubles the round's steps
+KEPT_ROUNDS = 2  # for the end, since the others may yet undo an office's answers
 IDLE_SECONDS = 3  # any less may be a regrouping's
 
 
@@ -120,7 +122,7 @@ class Rounds:
             return Next.CHECK
         self._called = self._ready() | self._cut_short()
         if self._called:
-            self._called |= self._staying()
+            self._called |= self._company()
             return Next.ROUND
         owing = self.wanting() | self._unchecked() if is_ending else set()
         away = owing - self._evaluator.listed
@@ -211,19 +213,25 @@ class Rounds:
         standings = self._evaluator.standings()
         return {x for x in finished if self._can_spare_a_round(x, standings[x])} | self._at_risk()
 
-    def _staying(self) -> set[str]:
-        """Names the pupils that may have undone an answer of one who is called in their place."""
-        standings, here = self._evaluator.standings(), self._directory.owners.keys()
-        if not any(
-            standings[office].vouched_right for office in self._called.difference(self.pupils)
-        ):
-            return set()
-        passed = (x for x in here & self.pupils if x in standings and standings[x].vouched_right)
-        return {x for x in passed if self._measures.may_repeat(x) and self._rounds_left(x) > 2}
+    def _company(self) -> set[str]:
+        """Applies rule 2, for as many as there is room. The last round's hardest pupils go first."""
+        measures, standings = self._measures, self._evaluator.standings()
+        others = (self._directory.owners.keys() & standings.keys()) - self._called
+        checked = (x for x in others if standings[x].state != "unchecked")
+        right = (
+            x for x in checked if standings[x].vouched_right and not standings[x].vouched_wrong
+        )
+        able = [x for x in filter(measures.may_repeat, right) if self._rounds_left(x) > KEPT_ROUNDS]
+        able.sort(key=lambda x: (x not in self.pupils, -self._book.sizes.get(x, 0), x))
+        company, room = set(), MOST_COMPANY * sum(map(self._lesson, self._called))
+        for office in able:
+            if (trips := self._lesson(office)) <= room:
+                company.add(office)
+                room -= trips
+        return company
 
     def _can_spare_a_round(self, office: str, standing: Standing) -> bool:
-        """An office that has finished keeps a round or two, since the others may yet undo it."""
-        kept = min(1 if standing.is_mostly_wrong else 2, 1 + self._book.calls(office))
+        kept = min(1 if standing.is_mostly_wrong else KEPT_ROUNDS, 1 + self._book.calls(office))
         return self._rounds_left(office) > kept
 
     def _at_risk(self) -> set[str]:
@@ -240,8 +248,11 @@ class Rounds:
             return set()
         checks = self._evaluator.history.checks
         pupils = unlearnt | {x for x in able if not checks[x][-1].taught.has_long_lesson}
-        trips = sum(checks[x][-1].taught.lesson or self._book.offers[x].chats for x in pupils)
-        return pupils if self._can_afford(trips) else set()
+        return pupils if self._can_afford(sum(map(self._lesson, pupils))) else set()
+
+    def _lesson(self, office: str) -> int:
+        planned = self._evaluator.history.checks[office][-1].taught.lesson
+        return self._rest(office) or planned or self._book.offers[office].chats
 
     def _rounds_left(self, office: str) -> int:
         return self._book.rounds_left(office, self._measures.most_rounds)
