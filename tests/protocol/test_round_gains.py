@@ -5,6 +5,7 @@ import pytest
 from splitlap.protocol.evaluation import Candidate, History
 from splitlap.protocol.handover import hand_over
 from splitlap.protocol.marks import Marks, OfficeMarks, Totals
+from splitlap.protocol.round_gains import undone
 
 
 def counted(wrong, nats):
@@ -62,6 +63,12 @@ def test_a_round_is_set_against_the_lowest_and_not_the_last():
 def test_a_contradiction_that_only_wavers_has_gained_nothing(then):
     history = after(("", {"a": (8, 11), "b": (7, 10.2)}), ("ab", then))
     assert "learning" not in states(history)
+
+
+def test_no_office_keeps_answers_that_it_only_took_from_another():
+    before, swapped = {"a": (0, 2), "b": (15, 20)}, {"a": (15, 30), "b": (0, 1)}
+    history = after(("", before), ("ab", swapped))
+    assert hand_over(history, Candidate(2)).number == 1 and undone(history.checks, 1, 2) == ["a"]
 
 
 def test_an_office_that_had_stopped_teaches_again_once_a_round_that_gains_has_undone_it():

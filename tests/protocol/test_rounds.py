@@ -74,7 +74,9 @@ def at_first_round(world, action, after=0.5):
 
 
 @pytest.mark.parametrize("keys", [{}, {"mode": "sync"}, {"max_lag": 2}])
-def test_an_office_with_wrong_answers_teaches_again_in_company_until_they_are_right(monkeypatch, keys):
+def test_an_office_with_wrong_answers_teaches_again_in_company_until_they_are_right(
+    monkeypatch, keys
+):
     monkeypatch.setattr(rounds, "MARKS", ())
     drawn = scenario("slow", "quick", "free-form", **keys)
     result = run_with_rounds(World(drawn))

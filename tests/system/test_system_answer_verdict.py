@@ -37,6 +37,7 @@ def test_a_contradiction_is_named_and_holds_nobody_up(lab):
     pupils = {each["client"] for each in lab.events("server-*", "round")}
     assert pupils and "free" not in pupils
     assert "ayes (" in summary.notice or "noes (" in summary.notice
+    assert "ayes" in summary.notice and "noes" in summary.notice
     assert "free (0 of 20 right)" in summary.notice
 
 

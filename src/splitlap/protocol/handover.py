@@ -5,7 +5,7 @@
 3. But the scores of offices that were there before cannot speak for a latecomer's text. So short of
    a ruin, the last one stays if the best would leave out an office that has no wish for that.
 4. Nor can a loss speak for answers. The last one also stays if it has answers that the best lacks.
-5. But if rounds have left it with more wrong answers than the lowest, that one stands in for it,
+5. But if rounds since the lowest have undone answers and gained nothing, that stands in for it,
    with its doubts. They differ only by those rounds: see `round_gains.py`.
 6. A model waits for the operator while there is any `Doubt` of it.
 """

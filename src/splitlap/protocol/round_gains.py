@@ -37,9 +37,14 @@ def gains(checks: Checks, lowest: int, later: int) -> bool:
     return _more_wrong(pairs) < 0 or sum(rises) < 0 or fallen > risen
 
 
+def undone(checks: Checks, lowest: int, later: int) -> list[str]:
+    """Names those who have fewer answers right on the later weights."""
+    return sorted(x for x in checks if _more_wrong(_pairs({x: checks[x]}, lowest, later)) > 0)
+
+
 def is_worse(checks: Checks, lowest: int, later: int) -> bool:
     """Tells whether a job had better hand over the lowest than those later weights."""
-    return not gains(checks, lowest, later) and _more_wrong(_pairs(checks, lowest, later)) > 0
+    return not gains(checks, lowest, later) and bool(undone(checks, lowest, later))
 
 
 def taught_in_vain(checks: Checks, lowest: int) -> set[str]:

@@ -9,6 +9,7 @@ from splitlap.protocol.evaluation import FINAL_NATS, History
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.findings import by_office, in_doubt
 from splitlap.protocol.ledger import Account
+from splitlap.protocol.round_gains import undone
 from splitlap.protocol.status import (
     ClientLoad,
     ClientStatus,
@@ -203,9 +204,10 @@ def _shortfall(leader: Leader) -> str:
     weights = leader.measures.record.weights_from
     model = leader.handover.number
     if leader.handover.stands_in:
+        losers = undone(history.checks, history.row(model).same_as or model, weights)
         return (
-            f"Later rounds left more answers wrong than checkpoint {model} has, so it is the one "
-            "that is handed over."
+            f"Later rounds gained nothing, and undid answers of {first_few(losers)}, which others "
+            f"may contradict. So checkpoint {model} is the one that is handed over."
         )
     best = model if model != last else 0
     is_by_few = history.heeds_doubt and history.judged < weights

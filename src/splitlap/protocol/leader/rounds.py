@@ -214,7 +214,7 @@ class Rounds:
         return {x for x in finished if self._can_spare_a_round(x, standings[x])} | self._at_risk()
 
     def _company(self) -> set[str]:
-        """Applies rule 2, for as many as there is room. The last round's hardest pupils go first."""
+        """Applies rule 2, as far as there is room. The last round's hardest pupils go first."""
         measures, standings = self._measures, self._evaluator.standings()
         others = (self._directory.owners.keys() & standings.keys()) - self._called
         checked = (x for x in others if standings[x].state != "unchecked")
