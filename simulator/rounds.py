@@ -1,6 +1,6 @@
 """Jobs whose offices have chats, under faults or with hours and late consents.
 
-Besides the referee's promises, only an office with vouched answers may teach again, within its terms
+Besides the referee's promises, only an office with vouched answers teaches again, within its terms
 and with no lag. The job must not end while a round could help, nor wait where none can.
 """
 
