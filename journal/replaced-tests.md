@@ -564,3 +564,15 @@ An independent reading compared the old tests with the new, and ran none. No dra
 | `test_status_says_why_each_box_is_not_at_work` | It also dismisses the office with the expired invite, which the job now awaits | awaits its independent check |
 | `test_a_revoked_machine_that_runs_its_old_data...` | Its three expected failures pass. Their etcd has three members where it had two, and the refusal has other words. They then start the real etcd too, which must be followed | awaits its independent check |
 | `test_no_door_opens_for_a_withdrawn_or_reciting_model...` | The same seeds and 40 steps, of which the first 12 are under a stand-in for 0.5.0. Two more kinds of step are drawn, so the chains differ. Three more kinds must be seen | awaits its independent check |
+
+## Company in rounds
+
+| test | what changed | verdict |
+|---|---|---|
+| test_rounds: `test_a_round_ends_without_a_pupil_that_has_gone...` | The office that has finished is called once more, as company for the one that came back | Awaits its independent check |
+| test_rounds: `test_the_pupils_of_a_round_stay...` | Replaced by `test_no_office_that_is_here_is_left_to_be_undone...`, in which nobody may be undone at all | Awaits its independent check |
+| test_rounds: `test_only_an_office_with_wrong_answers...` | An office with right answers has rounds too, and the free-form one still has none | Awaits its independent check |
+| test_rounds: `test_rounds_that_only_do_harm...`; test_round_gains: `test_one_whole_round...` | A fall in loss that counts as a gain is larger. One of a hundredth now ends the rounds | Awaits its independent check |
+| test_learnt_answers | The offices that anchors must hold allow no round, or they would be pupils | Awaits its independent check |
+| test_round_pace: `test_short_shifts...`, an expected failure | Shifts of 33 s, since those of 40 s now pass by chance | Awaits its independent check |
+| `test_a_contradiction_is_named_and_holds_nobody_up` | Its limit is 300 s again, and both offices must be named | Awaits its independent check |
