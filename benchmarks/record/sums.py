@@ -15,8 +15,6 @@ def _optimizer(record: Record) -> str:
 
 def check_sums(record: Record, findings: Findings) -> None:
     """No checkpoint, even one that was pruned, holds a gradient that waits for a step."""
-    if _optimizer(record) == "sgd":  # a known issue
-        return
     for file in (x for x in record.servers_files() if x.name == FILE):  # some may be damaged
         has_sum = b'"waiting/' in file.read_bytes()
         findings.require(not has_sum, "private: a checkpoint holds a waiting sum", file)

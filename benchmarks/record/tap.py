@@ -219,6 +219,12 @@ def tap_server() -> None:
         finally:
             del thread.step
 
+    @around(sys.modules[BlockOptimizer.__module__], "with_noise_added")
+    def add_noise(original, gradient, real):
+        noisy = original(gradient, real)
+        thread.noise = [*getattr(thread, "noise", []), noisy - gradient]
+        return noisy
+
     @around(BlockOptimizer, "change")
     def change(original, optimizer, gradient, *more, **keys):
         given = named(optimizer.layout, gradient)
@@ -228,7 +234,8 @@ def tap_server() -> None:
             put("Owed", step=thread.step, lengths=[float(each.norm()) for each in echoes])
         moved = original(optimizer, gradient, *more, **keys)
         if hasattr(thread, "step"):
-            keep(f"{thread.step}-{NODE}", {"sum": given, "change": named(optimizer.layout, moved)})
+            shard = {"sum": given, "change": named(optimizer.layout, moved)}
+            keep(f"{thread.step}-{NODE}", shard | {"noise": thread.__dict__.pop("noise", [])})
         return moved
 
     @around(Member, "_anchor_finished")

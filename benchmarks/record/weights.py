@@ -7,7 +7,7 @@
 3. No other lag may explain the servers' sum far better. Where the weights move slowly, a wrong lag
    changes a sum by less than the tolerance, though by far more than rounding.
 4. Each held-out loss that an office reported must be that of the rebuilt weights.
-5. No trip's gradient may be left to wait in the export, or but for SGD at any checkpoint.
+5. No trip's gradient may be left to wait in the export, or at any checkpoint.
 """
 
 import re
@@ -110,8 +110,6 @@ class Replay:
 
     def _step_salvaged_sum(self, generation: int) -> bool:
         """Survivors step what waits before they save it. Tells whether that lives on."""
-        if self._is_plain:
-            return False
         start, end = self._record.starts[generation], self._record.ends[generation]
         later = [x for each, x in self._record.starts.items() if each > generation]
         is_committed = not later or later[0]["checkpoint"] > start["checkpoint"]
@@ -173,7 +171,7 @@ class Replay:
                 self._findings.require(False, "complete: a version with no step", close)
             if close["merge"]:
                 self._merge(generation)
-                if close["is_saved"] and not self._is_plain:
+                if close["is_saved"]:
                     self._require_none_waiting(close)
                 self._require_scores((generation, self._merges))
             server = (
@@ -276,13 +274,23 @@ class Replay:
         self._findings.counts[f"steps of the {side} block"] += 1
         self._shortest_step = min(self._shortest_step, length(change) or torch.inf)
         if self._is_plain:
-            given = self._sum_behind(
-                change, wanted, self._record.starts[generation]["job"]["train"]
-            )
+            train = self._record.starts[generation]["job"]["train"]
+            given = self._sum_behind(self._without_noise(where), wanted, train)
         elif side == "client" and self._cuts:
             given = self._with_layers_as_long(given, wanted.total)
         self._require_sum(given, wanted, side, where)
         return change
+
+    def _without_noise(self, where: str) -> Tensors:
+        """Returns SGD's change, less the part that came from the noise in a thin sum."""
+        plain = {}
+        for file in (self._record.path / "tap").glob(f"{where}-*.pt"):
+            shard = self._read(file.stem)
+            change, noise = shard["change"], dict(zip(shard["sum"], shard["noise"], strict=False))
+            if length(noise):
+                change = plus(change, noise, length(change) / length(plus(shard["sum"], noise)))
+            plain |= change
+        return plain
 
     def _sum_behind(self, change: Tensors, wanted: Sum, train: dict) -> Tensors:
         """Undoes SGD's rule, so that its weights are checked without trusting the optimizer."""

@@ -14,6 +14,7 @@ from wheels import ROOT
 
 from splitlap.lab.notes import write_case_notes
 from splitlap.operator.checkpoints import load_checkpoint
+from splitlap.server.shared_block import holds_sum
 from splitlap.wire.connect import RELEASE
 
 COMMITS = {"0.4.0": "e79c7379", "0.5.0": "daea5802"}
@@ -82,6 +83,7 @@ def test_the_last_release_trains_beside_this_one_until_the_upgrade_is_finished(
             restart(name)
             whole_status_once(site, serves(name))
             train(*OFFICES)
+        assert not holds_sum(load_checkpoint(site.cluster))  # though the offices are old
         restart("client-0")
         train(*OFFICES)
 

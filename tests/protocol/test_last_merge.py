@@ -45,7 +45,7 @@ def test_any_checkpoint_that_steps_an_earlier_releases_sum_has_new_weights(monke
     assert idle and not any(each.record.same_as for each in idle)
 
 
-def kinds_of_close(monkeypatch, is_current=True, **keys):
+def kinds_of_close(monkeypatch, fills_sums=True, **keys):
     """Returns whether each was a barrier, and whether it left no sum to wait."""
     kinds = set()
 
@@ -53,31 +53,20 @@ def kinds_of_close(monkeypatch, is_current=True, **keys):
         kinds.add((close.barrier is not None, close.steps_all))
         real(self, close)
 
-    monkeypatch.setattr(Leader, "is_current", property(lambda _: is_current, lambda *_: 0), False)
+    monkeypatch.setattr(Leader, "fills_sums", property(lambda _: fills_sums, lambda *_: 0), False)
     monkeypatch.setattr(Shard, "_close_version", close_version)
     simulate(Scenario(make_job(train(**keys)), offices(40, 40), 2))
     return kinds
 
 
-def open_case(reason, **keys):
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    return pytest.param(keys, marks=mark)
+OLD_MEMBER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would wait for more")
 
 
 @pytest.mark.parametrize(
-    "keys",
-    [
-        {},
-        open_case("older servers would wait", is_current=False),
-        open_case("no noise may hide a plain sum", optimizer="sgd"),
-    ],
+    "keys", [{}, {"optimizer": "sgd"}, pytest.param({"fills_sums": False}, marks=OLD_MEMBER)]
 )
 def test_just_the_merges_that_are_saved_step_whatever_waits(monkeypatch, keys):
     assert kinds_of_close(monkeypatch, **keys) == {(True, True), (False, False)}
-
-
-def test_no_checkpoint_of_plain_sgd_sends_offices_a_sum_that_lacks_its_cover(monkeypatch):
-    assert kinds_of_close(monkeypatch, optimizer="sgd") == {(True, False), (False, False)}
 
 
 def test_a_job_that_saves_at_every_version_steps_alike_however_slow_its_commits(monkeypatch):

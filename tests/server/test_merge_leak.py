@@ -157,6 +157,19 @@ def test_it_is_the_noise_that_hides_it(model, monkeypatch, of_a):
     assert cooperative.best_attack(1, of_a=of_a) > CHANCE
 
 
+def test_nor_under_plain_sgd_where_it_keeps_its_whole_weight(model, monkeypatch):
+    cooperative = Cooperative(*model, 2, settings=["train.optimizer=sgd", "model.cover=1"])
+    cooperative.merging = Merging(is_last=True, steps_all=True)
+    assert cooperative.best_attack(1) < CHANCE
+    lone, before = cooperative.text(1), cooperative.merger.weights
+    noisy = cooperative.merge(lone)
+    monkeypatch.setattr("splitlap.learning.optimizer.with_noise_added", lambda plain, _: plain)
+    cooperative.merger.weights = before
+    plain = cooperative.merge(lone)
+    assert float(noisy @ plain / (plain @ plain)) == pytest.approx(1, abs=0.3)
+    assert cooperative.best_attack(1) > CHANCE
+
+
 WHOLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only LoRA is hidden")
 
 

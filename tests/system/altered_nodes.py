@@ -94,6 +94,7 @@ def with_known_gradients(words):
     ServerBlock.backward = server_backward
     # A step shrinks with its fill, so with a batch that is never full it is a plain sum.
     Replica.step = lambda self, batch, *more, **named: real_step(self, NEVER_FULL, *more, **named)
+    optimizer.with_noise_added = lambda gradient, _: gradient  # which would blur the counts
     with nonsense.unscreened():
         return main(words)
 

@@ -8,14 +8,11 @@ import torch
 from altered_nodes import folder_of, with_known_gradients
 from test_system_faults import COUNTABLE, times_counted
 
-from splitlap.learning.layout import Learnt
 from splitlap.operator.audit.folder import audit_folder
-from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.control import request_stop
 from splitlap.operator.holdings import revoke
 from splitlap.protocol.leader.core import Leader
-from splitlap.server.replica import WAITING
 
 
 def with_planned_stops(words):
@@ -41,15 +38,6 @@ def with_planned_stops(words):
     return with_known_gradients(words)
 
 
-def times_waiting(lab, size):
-    """How often each micro-batch is in the sum that a stopped job keeps for its next merge."""
-    final = load_checkpoint(lab.out)
-    names = (f"{WAITING}/{name}" for name in Learnt(final.layouts[0], final.job).layout.names)
-    sums = [final.client_optimizer[x].flatten() for x in names if x in final.client_optimizer]
-    waiting = torch.cat([torch.empty(0), *sums]) / final.job.train.length
-    return torch.constant_pad_nd(waiting, (0, size - len(waiting)))
-
-
 def test_sigterm_and_revoke_undo_nothing(lab):
     lab.write_notes(offices=3, notes=30)
     slow = ["local.rtt_ms=300", "train.window=1", "checkpoint.every_seconds=1000"]
@@ -60,5 +48,5 @@ def test_sigterm_and_revoke_undo_nothing(lab):
     assert len(lab.events("server-*", "apply")) == summary.saved > 0
     assert audit_folder(lab.out).violations == []
     _, client, server = times_counted(lab, job)
-    torch.testing.assert_close(client + times_waiting(lab, len(client)), server, rtol=0, atol=1e-4)
+    torch.testing.assert_close(client, server, rtol=0, atol=1e-4)
     assert (round(server.sum().item()), round(server.max().item())) == (summary.saved, 1)

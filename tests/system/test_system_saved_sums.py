@@ -1,16 +1,17 @@
-"""The sum that waits in a stopped job of plain SGD outlasts its servers, and counts once."""
+"""A stopped job of plain SGD saves no sum that waits, and each micro-batch counts once."""
 
 import shutil
 
 import torch
 from altered_nodes import folder_of, with_known_gradients
 from test_system_faults import COUNTABLE, times_counted
-from test_system_membership import times_waiting
 
 from splitlap.cli.main import main
 from splitlap.operator.audit.folder import audit_folder
+from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.operator.control import request_stop
 from splitlap.protocol.leader.core import Leader
+from splitlap.server.shared_block import holds_sum
 
 KNOWN = "altered_nodes:with_known_gradients"
 
@@ -35,9 +36,8 @@ def test_a_lone_offices_sum_outlasts_its_credentials_in_a_backup(lab):
     job = lab.job(*COUNTABLE, "local.servers=1", "train.window=1", "model.cover=1000000")
     stopped = lab.run(job, entry=f"{__name__}:with_a_stop")
     due, client, server = times_counted(lab, job)
-    waiting = times_waiting(lab, len(client))
-    assert stopped.ending == "stopped" and waiting.any() and not client.any()
-    torch.testing.assert_close(waiting, server, rtol=0, atol=1e-4)
+    assert stopped.ending == "stopped" and client.any() and not holds_sum(load_checkpoint(lab.out))
+    torch.testing.assert_close(client, server, rtol=0, atol=1e-4)
 
     backup = str(lab.folder / "backup")
     assert main(["backup", str(lab.out), "--out", backup]) == 0

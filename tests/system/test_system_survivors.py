@@ -30,8 +30,7 @@ def complete_through(lab, job, deaths, entry):
         assert commit["merges"] >= last - 1
     kept = {int(x.name.partition("-")[0]) for x in lab.out.glob("nodes/*/checkpoints/[0-9]*")}
     saved = kept & {each["checkpoint"] for each in lab.events("server-*", "commit")}
-    if job.fills_thin_sums:
-        assert saved and not any(holds_sum(load_checkpoint(lab.out, x)) for x in saved)
+    assert saved and not any(holds_sum(load_checkpoint(lab.out, x)) for x in saved)
     return summary
 
 

@@ -520,13 +520,8 @@ class Job(Section, frozen=True):
         return max(for_words, for_text)
 
     @property
-    def fills_thin_sums(self) -> bool:
-        """With noise, so that a checkpoint may step them. SGD's weights must stay a plain sum."""
-        return self.train.optimizer != "sgd"
-
-    @property
     def fewest_merged_last(self) -> int:
-        """Those in the job's last step. SGD's weights must be the sum of every micro-batch."""
+        """Those in the job's last step, beside servers that cannot fill a thin sum with noise."""
         return 1 if self.train.optimizer == "sgd" else self.fewest_merged
 
     def tokens_to_hide(self, inputs: int) -> float:

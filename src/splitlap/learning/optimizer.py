@@ -24,7 +24,7 @@ from torch import Tensor
 from splitlap import parts
 from splitlap.errors import UserError
 from splitlap.job import Job, Train
-from splitlap.learning.filling import filled
+from splitlap.learning.filling import filled, with_noise_added
 from splitlap.learning.layout import Layout, first_layers_a, is_a
 from splitlap.learning.rare_steps import COUNTS, RareSteps
 from splitlap.learning.soap import EPSILON, TURN_EVERY, Soap
@@ -245,6 +245,10 @@ class BlockOptimizer:
             raise FloatingPointError("a summed gradient is not finite")
         if step.rate:
             self.steps += 1
+        if self._plain and real and real < 1:
+            views = self.layout.views(gradient_sum := gradient_sum.clone())
+            for view in views.values():
+                view.copy_(with_noise_added(view, real))
         if self._plain or not step.rate:
             return gradient_sum * (-step.rate * step.scale)
         clipping = min(1.0, CLIP_NORM * step.means / (norm * step.scale + 1e-6))

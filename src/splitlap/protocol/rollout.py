@@ -20,6 +20,7 @@ PRESENT_SECONDS = 300  # an office that was seen within this time can take a pla
 NEWEST_FORMATS = "0.6.0"  # the last release that added a message, a job key or a stored format
 FORMATS_BEFORE = "0.5.0"
 OLDEST_SERVER = "0.4.0"
+FIRST_TO_FILL_SUMS = "0.6.0"
 
 
 class Rollout(Struct, frozen=True):
@@ -126,6 +127,11 @@ def has_formats(release: str, of: str) -> bool:
 def can_train_beside(release: str) -> bool:
     """Tells whether a server of that release steps as ours do."""
     return not _precedes(release, OLDEST_SERVER)
+
+
+def can_fill_sums(release: str) -> bool:
+    """Tells whether a server of that release steps a thin sum, with noise, for a checkpoint."""
+    return has_formats(release, FIRST_TO_FILL_SUMS)
 
 
 def _is_same(release: str, to: str) -> bool:

@@ -27,6 +27,7 @@ from splitlap.protocol.lifecycle.commands import Arrive, Close, End, Open, Save,
 from splitlap.protocol.lifecycle.retention import may_give_up, may_take_back, pinned_by_salvage
 from splitlap.protocol.messages import Message
 from splitlap.protocol.removal import in_ledger
+from splitlap.protocol.rollout import can_fill_sums
 from splitlap.protocol.status import Ending, LateScoring, Status
 from splitlap.server.copies import Copies, Files, without_tensors
 from splitlap.server.engine import Engine
@@ -116,8 +117,12 @@ async def open_generation(
     engine: Engine,
     salvage: Salvage | None = None,
     defect: str = "",
+    releases: Iterable[str] = (),
 ) -> Begin:
-    """Claims the next generation, after which no earlier leader can commit."""
+    """Claims the next generation, after which no earlier leader can commit.
+
+    `releases` are those of the other members.
+    """
     if notice := endings.after_defect(watch.own_commit, defect):
         await _fail(job, watch, notice)
     servers, shape = watch.roster.servers, (engine.shape.width, engine.shape.client.size)
@@ -136,6 +141,7 @@ async def open_generation(
     history = commit.updated(start.record).history
     begin = replace(begin, is_round=bool(history.rounds.pupils), haste=haste_of_round(job, history))
     begin = replace(begin, current=watch.server.current.is_set())
+    begin = replace(begin, fills_sums=all(map(can_fill_sums, releases)))
     return replace(begin, salvage=salvage, next_checkpoint=commit.next_checkpoint)
 
 
@@ -198,6 +204,7 @@ class Committer:
             member.salvage,
             bool(begin.salvage and begin.salvage.is_planned),
             current=begin.current,
+            fills_sums=begin.fills_sums,
         )
         self.leader.set_roster(watch.offices, watch.not_awaited)
         if scoring := watch.own_commit.late_scoring:

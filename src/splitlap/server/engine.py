@@ -134,7 +134,7 @@ class Engine:
         to_save = (
             salvaged.at if salvaged and begin.salvage and not begin.salvage.is_planned else None
         )
-        if to_save and begin.current and job.fills_thin_sums:
+        if to_save and begin.fills_sums:
             given = start, to_save, begin, collective.twin, self.sizes.shape[2]
             start, to_save = await asyncio.to_thread(fit_to_save, *given)
         self.lanes.forget_pace()  # a pause or a drain's last passes may have set it

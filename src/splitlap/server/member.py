@@ -796,7 +796,7 @@ class Member:
             self._begin.secret, side, next(self._steps[side]), terms, replica.summed
         )
         fields |= replica.made._asdict() | replica.factors.logged() | replica.stopwatch.lap()
-        if close.barrier is not None and self._begin.current and self.job.fills_thin_sums:
+        if close.barrier is not None and self._begin.fills_sums:
             fields["saves_sum"] = replica.owes_step
         self.log.write("step", self.generation, servers=len(self._begin.members), **fields)
 

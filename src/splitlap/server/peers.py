@@ -56,6 +56,7 @@ class Begin(Message, frozen=True):
     current: bool = False  # see `Rollout.is_current`. If so, every node has the newest formats
     is_round: bool = False
     haste: float = 1  # see `haste_of_round`
+    fills_sums: bool = False  # every member `can_fill_sums`, whatever release the offices have
 
 
 class Sealed(Message, frozen=True):

@@ -128,8 +128,9 @@ class Replica:
     With `shared_width` it is the shared client block of a model that wide, and a step is a merge.
     Every office is sent that step, so gradients too few to hide each other's words wait for more.
     No checkpoint may hold them, so a merge that is to be saved steps them, filled up with noise.
-    In an `upgraded` tier a large block may cross in bytes. One that is not `current` has servers of
-    earlier releases. It does save such sums, in the optimizer's state, and so does plain SGD.
+    Beside servers of earlier releases they are saved as they are, in the optimizer's state.
+    In an `upgraded` tier a large block may cross in bytes. One that is not `current` may have such
+    servers.
     """
 
     summed: Summed  # by the last step
@@ -324,7 +325,8 @@ class Replica:
     def _share_of_cover(self, total: Total, merging: Merging) -> float:
         """Returns how much of the text that would hide its words a merge's thinnest layer has."""
         job = self._job
-        fewest = job.fewest_merged_last if merging.is_last else job.fewest_merged
+        is_unfilled_end = merging.is_last and not merging.steps_all
+        fewest = job.fewest_merged_last if is_unfilled_end else job.fewest_merged
         real = min([total.filled, fewest, *filter(None, total.layers[:, 1].tolist())]) / fewest
         if merging.steps_all and merging.is_unmixed:  # noise stands for the other offices too
             return min(real, 1 / FEWEST_CONTRIBUTORS)
@@ -344,7 +346,7 @@ class Replica:
 
     @property
     def _keeps_last_cover(self) -> bool:
-        """SGD's last merge steps whatever waits, so the one before must leave it enough."""
+        """SGD's last merge may get no noise, so the one before must leave it enough text."""
         return self._job.fewest_merged_last < self._job.fewest_merged
 
     def _must_wait(self, total: Total, progress: float, step: Step, merging: Merging) -> bool:

@@ -557,8 +557,9 @@ class Tier:
         )
         self._spawn(self._report_unwritten(job, start.record))
         superseded = superseded_by(order.salvage, self._sealed, watch.own_commit)
+        releases = [link.release for name, link in self._links.items() if name in members]
         begin = await open_generation(
-            job, start, members, watch, engine, order.salvage, order.defect
+            job, start, members, watch, engine, order.salvage, order.defect, releases
         )
         own = self._take_up_salvage(begin)
         for server in members[1:]:

@@ -76,6 +76,7 @@ class Leader(Core):
         salvage: Record | None = None,
         is_planned: bool = False,
         current: bool = True,
+        fills_sums: bool = True,
     ) -> None:
         """Leads one generation from a checkpoint's record, or from a `salvage` of later work.
 
@@ -97,6 +98,7 @@ class Leader(Core):
         self._gather_seconds = max(left, self._patience) if resumed else self._patience
         book, self._upgraded = record.history.rounds, upgraded
         self.is_current = current  # see `Rollout.is_current`
+        self.fills_sums = fills_sums  # so that no checkpoint holds one
         self.directory = Directory(self, generation, start.accounts, model, job.train.epochs, book)
         max_lag = 0 if book.pupils else job.train.lag_bound
         self.batching = Batching(servers, max_lag, is_round=bool(book.pupils))
@@ -861,7 +863,7 @@ class Leader(Core):
             dict(self.measures.crew.turns.by_office),
             is_salvage=is_salvage,
             is_last=is_last,
-            steps_held_sum=self.holds_sum and (is_last or self._saves_no_sum),
+            steps_held_sum=self.holds_sum and (is_last or self.fills_sums),
         )
         self._next_checkpoint, self._all_saved_at = self._next_checkpoint + 1, self.now
         self._work_at_barrier = self._folded_at_barrier = 0
@@ -890,7 +892,7 @@ class Leader(Core):
             merge_pace=crew.merge_pace(self._whole_batch, self.progress),
             pupils=crew.pupils,
             versions_to_come=self._versions_to_come(),
-            steps_all=self._saves_no_sum and merge and is_for_saving,
+            steps_all=self.fills_sums and merge and is_for_saving,
         )
         if merge:
             is_idle = self.batching.is_idle(self.plan.admitting)
@@ -905,10 +907,6 @@ class Leader(Core):
             return 0
         versions = min(self.version, self.measures.trained / self._whole_batch)  # with no round's
         return int(versions * (1 - self.progress) / self.progress)
-
-    @property
-    def _saves_no_sum(self) -> bool:
-        return self.is_current and self.job.fills_thin_sums
 
     def _is_last_merge(self) -> bool:
         """Tells whether the job has had all the text that it will get."""
