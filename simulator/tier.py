@@ -11,7 +11,7 @@ from simulator.referee import Checkpoint, Referee, require
 from simulator.server import Server
 from splitlap.lab.plan.clock import Process
 from splitlap.protocol.failover_messages import View
-from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.leader.core import DRAIN_SECONDS, STOP_SECONDS, Leader
 from splitlap.protocol.leader.effects import Finish
 from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.replication import COPIES
@@ -26,7 +26,7 @@ PASSES_AWAITED = 40  # by either of those besides, at the slowest pace since it 
 STEPS_AWAITED = 3
 CHECKPOINTS_MOVED = 8  # whose time on the network each may take besides
 
-STOP_SECONDS = 90  # systemd's
+SIGTERM_SECONDS = 90  # systemd's
 REVOKE_SECONDS = 16  # that the command waits for any server that it cannot tell
 LONGEST_OUTAGE_SECONDS = 360  # that a server stays in its generation without the registry
 
@@ -37,6 +37,19 @@ def _is_draining(leader: Leader) -> bool:
     awaits_scores = leader.evaluator.scoring or measures.owing_scores or measures.owing_rounds
     is_last_evaluation = measures.ending() and awaits_scores
     return not (leader.plan.admitting or measures.started_at is None or is_last_evaluation)
+
+
+def _awaits_a_scorer(leader: Leader) -> bool:
+    """All is saved, and a stop waits only for offices that have dropped out of its scoring."""
+    evaluator = leader.evaluator
+    is_idle = not (evaluator.at_work or leader.open)
+    return bool(evaluator.is_stopping and evaluator.scoring and is_idle)
+
+
+def _owes_a_halt(leader: Leader) -> bool:
+    """With nothing saved there is no model to score later, and a diverged job ends as that."""
+    is_exempt = leader.has_diverged or leader._late_scoring or not leader.measures.record.trained
+    return leader.evaluator.is_stopping and not is_exempt
 
 
 class Tier:
@@ -61,7 +74,7 @@ class Tier:
         self._down_until = dict.fromkeys(self.servers, 0.0)
         self._away_seconds: dict[str, float] = {}  # after a planned stop
         self._troubled_until = dict.fromkeys(self.servers, 0.0)  # by any fault but its disk's
-        self._calm_since = self._running_at = self._admitting_at = 0.0
+        self._calm_since = self._running_at = self._admitting_at = self._unstopped_at = 0.0
         self._slowed_at: dict[float, float] = {}  # when each slowdown was last in force
         # What a hung office has begun ends only when it is cut off.
         hangs = any(fault.kind in ("hoard", "never_read") for fault in self.scenario.faults)
@@ -139,7 +152,7 @@ class Tier:
         host.process.after(0, host.tell_rules, host.rules.leave)
         # After the first wait, a server that was paused gets a moment to notice the time.
         killed = partial(require, False, "progress", "{} outlasted its time to stop", server)
-        host.process.after(STOP_SECONDS - 1, host.process.after, 1, killed)
+        host.process.after(SIGTERM_SECONDS - 1, host.process.after, 1, killed)
 
     def left(self, server: str) -> None:
         self.processes[server].process.after(0.5, self.crash, server, self._away_seconds[server])
@@ -226,6 +239,10 @@ class Tier:
             is_excused = now < self.arrivals_until and leader and leader.evaluator.scoring
             if leader is None or is_excused or not _is_draining(leader):
                 self._admitting_at = now
+            elif _awaits_a_scorer(leader):
+                self._admitting_at += 1  # that second counts only against the stop's own deadline
+            if leader is None or not _owes_a_halt(leader):
+                self._unstopped_at = now
             if able and generation.saving_since is not None:
                 self._require_within(LONGEST_SAVE_SECONDS, "a save", generation.saving_since)
             if sound.keys() >= set(generation.servers):
@@ -235,8 +252,10 @@ class Tier:
                 )
                 if able:
                     self._require_passes(LONGEST_DRAIN_SECONDS, "a drain", self._admitting_at)
+                    longest = STOP_SECONDS + LONGEST_DRAIN_SECONDS - DRAIN_SECONDS
+                    self._require_passes(longest, "a stop", self._unstopped_at)
             return
-        self._admitting_at = now
+        self._admitting_at = self._unstopped_at = now
         newest = self.registry.commit.checkpoint
         has_copy = newest is None or any(
             newest in x.memory or (newest in x.disk and x.disk_busy_until <= now)

@@ -3,7 +3,6 @@
 import pytest
 
 from simulator.mixed import simulate_mixed
-from simulator.referee import Violation
 from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from simulator.world import World
 from splitlap.job import Train
@@ -38,6 +37,5 @@ def test_a_batch_that_shrinks_after_an_overfull_version_still_gets_its_slots(bef
     assert batching.grant(batch, (), {"server": 1}) == {"server": batch}
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="a drain can pass its deadline")
-def test_a_drain_ends_in_time_whatever_else_happens():
+def test_a_stop_may_wait_for_its_scorers_after_a_long_drain():
     assert simulate_mixed(176).status.ending

@@ -10,13 +10,14 @@ from test_verdicts import leader_with, scored
 
 from simulator import tier
 from simulator.office import Learner
+from simulator.referee import Violation
 from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from simulator.world import World
 from splitlap.job import Train
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.evaluation import Candidate, History
-from splitlap.protocol.leader.core import DRAIN_SECONDS, STOP_SECONDS
+from splitlap.protocol.leader.core import DRAIN_SECONDS, STOP_SECONDS, Leader
 from splitlap.protocol.leader.effects import ToShard
 
 
@@ -182,11 +183,18 @@ def test_the_others_take_offices_from_a_server_that_slows_down_in_the_last_scori
     assert seconds(2.5) < 1.6 * seconds(1)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the job's own ending comes first")
 def test_a_stop_keeps_its_deadline_if_it_comes_as_the_text_runs_out():
     specs = tuple(OfficeSpec(f"client-{n}", 2, 8, rtt=6, compute=1) for n in range(3))
     world = World(Scenario(job(batch=2), specs))
     until(world, lambda: sum(world.referee.newest.record.steps.values()) == 6)
     world.tier.stop_for_good()
-    if until(world, lambda: times(world, "finish")) > STOP_SECONDS + 5:
-        raise TimeoutError
+    assert until(world, lambda: times(world, "finish")) < STOP_SECONDS + 5
+    until(world, lambda: world.tier.final)
+    assert world.tier.final.ending == "complete"
+    assert all(each.loss_after for each in world.tier.final.clients)
+
+
+def test_the_simulator_sees_a_stop_that_passes_its_deadline(monkeypatch):
+    monkeypatch.setattr(Leader, "_halt_if_overdue", lambda _: None)
+    with pytest.raises(Violation, match="a stop took"):
+        test_a_stop_keeps_its_deadline_if_it_comes_as_the_text_runs_out()

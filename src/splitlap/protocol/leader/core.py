@@ -553,7 +553,8 @@ class Leader(Core):
             self._all_saved_at = self.now
         situation = self._situation(ending, admitting, is_asked=request is not None)
         self._do(decide(situation), situation, ending)
-        if ending == "stopped" and situation.is_at_rest and not self.finished:
+        is_stopping = request == "stopped" and ending != "diverged"  # though the job may be over
+        if is_stopping and situation.is_at_rest and not self.finished:
             self._halt_if_overdue()
 
     def _halt_if_overdue(self) -> None:
