@@ -50,7 +50,8 @@ Each change's gain by itself is in its own entry, from smaller runs: [phases](ph
 - **Only a merge can be salvaged,** and the merges' cover puts them five versions apart at rank 128. The pause came before its generation's first, and undid all of it.
 - **Checkpoints came minutes apart,** though one now takes 28 s. The kill of all undid a whole generation.
 - **Each fault costs two regroupings,** one to leave and one to return, and the second has a drain.
-- Trips that were never finished before still took minutes after a rollback. They are timed from their first arrival, before the fault, and why they waited so long is not traced.
+- Trips that were never finished before still took minutes after a rollback. They are timed from their first arrival, before the fault. All 341 that took over 100 s had been abandoned by it, and were sent again after their office's undone trips, at its pace in the data plan.
+  From their last arrival they took 17 s at the median and 54 at most, and the slowest 1% of all the run's trips took 40 s. So no server holds them, and only undoing less would shorten them.
 
 ## A round's step at the main job's size
 

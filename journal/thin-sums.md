@@ -49,6 +49,6 @@ We had expected shaped noise to hide best, since it looks like text. Our guess i
 
 - A checkpoint's place now changes the weights a little, so two runs in lockstep agree only if they save at the same versions. With `checkpoint.every_versions`, a merge whose barrier a slow commit puts off still steps all, so a run that saves at every version repeats bit for bit. The test of a killed and resumed run showed the need.
 - After a salvage whose sum was waiting, offices fetch the shared block whole.
-- Plain SGD gets no noise, since its weights must be the gradients' sum. Its checkpoints at first stepped whatever waited, which [showed it to every office](bugs/sgd-sent-thin-sums.md). So its sums still wait in them.
+- Plain SGD at first got no noise, which [showed its sums to every office](bugs/sgd-sent-thin-sums.md), and then left them to wait in its checkpoints. [Now it gets the same noise](bugs/sgd-and-upgrades-saved-thin-sums.md), and keeps its whole step.
 - Each pass over the same text has noise of its own, so many passes can be averaged. The same was true of covers of other text. It was not measured.
-- Until an upgrade is finished, servers of 0.5.0 may take part, so sums are saved as before. The next checkpoint after that steps them.
+- While a server of an earlier release is a member, sums are saved as before. The next checkpoint after that steps them.

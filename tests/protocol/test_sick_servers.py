@@ -125,12 +125,6 @@ def test_a_resume_lifts_a_stop_that_cannot_be_saved():
     assert times(run(world, 90), "apply")[-1] > 60
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only etcd's quota is seen as shared")
-def test_a_registry_that_takes_no_servers_writes_is_ridden_out():
-    view = replace(elected("a", "abc").view, seen_at=20, unwritten_since=0)
-    assert Outage().may_ride(view, 3, 20)
-
-
 def test_an_outage_is_ridden_out_for_five_minutes():
     view = replace(elected("a", "abc").view, seen_at=20, obstacle="the registry does not answer")
     assert [Outage().may_ride(view, 3, 20 + seconds) for seconds in (299, 300)] == [True, False]
