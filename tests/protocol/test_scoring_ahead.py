@@ -88,7 +88,6 @@ def test_the_scores_of_a_checkpoint_that_blew_up_are_dropped():
     assert leader.history.latest_checkpoint < number and not leader.history.gathered_for(number)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="held-out passes are not lent")
 def test_the_others_help_a_server_that_slows_down_during_a_stops_scoring():
     def seconds(slowdown):
         offices = tuple(OfficeSpec(f"client-{n}", 1000, 4) for n in range(24))

@@ -226,7 +226,7 @@ class Shard(Core):
                 for session in self._sessions_of(client):
                     session.moving_to = self.addresses[server]
                     if urgent:
-                        self.scoring.leave_out(session)
+                        self.scoring.let_move(session)
                     self.desk.review(session)
             case t.Recall(client):
                 self.anchors.kept.call_up([client])

@@ -43,6 +43,7 @@ class Scoring:
         self._order: t.StartEvaluation | None = None
         self._queue: list[tuple[Session, bytes]] = []
         self._passes: dict[Session, HeldOutPass] = {}  # whose output each one awaits
+        self._leaving: set[Session] = set()  # to go on with the last scoring at another server
 
     @property
     def needs_room(self) -> bool:
@@ -84,7 +85,7 @@ class Scoring:
             session.scores_base = session.may_be_known and self._order.is_untrained
             session.base_loss = None
             self._begin(session, now)
-        if not self.due and not self._under_way:
+        if not (self.due or self._under_way or self._leaving):
             self.core.log("reached", point="scores")
             self.core.emit(Send(t.Scored()))
             self._order = None
@@ -111,6 +112,13 @@ class Scoring:
         for session in sessions:
             self.leave_out(session)
         return sessions
+
+    def let_move(self, session: Session) -> None:
+        """The round lasts until it has gone, or the next would have it begin again here."""
+        goes_on = session.is_scoring and self._order is not None and self._order.last
+        self.leave_out(session)
+        if goes_on:
+            self._leaving.add(session)
 
     def leave_out(self, session: Session) -> None:
         session.evaluations_missed += session in self._under_way
@@ -166,6 +174,7 @@ class Scoring:
     def stop(self, session: Session) -> None:
         self.due.pop(session, None)
         self._passes.pop(session, None)
+        self._leaving.discard(session)
         session.owes_held_out = session.is_scoring = False
         session.reference = b""
         if session in self._under_way:
