@@ -564,3 +564,14 @@ An independent reading compared the old tests with the new, and ran none. No dra
 | `test_status_says_why_each_box_is_not_at_work` | It also dismisses the office with the expired invite, which the job now awaits | awaits its independent check |
 | `test_a_revoked_machine_that_runs_its_old_data...` | Its three expected failures pass. Their etcd has three members where it had two, and the refusal has other words. They then start the real etcd too, which must be followed | awaits its independent check |
 | `test_no_door_opens_for_a_withdrawn_or_reciting_model...` | The same seeds and 40 steps, of which the first 12 are under a stand-in for 0.5.0. Two more kinds of step are drawn, so the chains differ. Three more kinds must be seen | awaits its independent check |
+
+## Plain SGD's thin sums, and a stop's deadline
+
+| test | what changed | verdict |
+|---|---|---|
+| `altered_nodes.with_known_gradients` | It turns off the noise that SGD's thin sums now get, which would blur its counts. Those tests now also count through a checkpoint's and a salvage's step of such a sum | awaits its independent check |
+| `test_system_saved_sums.py`, `test_sigterm_and_revoke_undo_nothing`, `test_system_survivors.py` | They allowed or wanted a waiting sum in SGD's checkpoints, which was the bug. Now the weights alone must have each micro-batch | awaits its independent check |
+| `test_no_checkpoint_of_plain_sgd_sends_offices_a_sum_that_lacks_its_cover` | Deleted: it wanted no step at a checkpoint. `test_nor_under_plain_sgd...` attacks that step instead | awaits its independent check |
+| `benchmarks.record` | SGD has no exception from its checks of waiting sums. The tapped noise is taken out of SGD's change before that is undone | awaits its independent check |
+| `simulator/tier.py`, and seed 176 of `test_mixed_jobs.py` | Seconds in which all is saved, and a stop only waits for scorers that dropped out, no longer count against a drain's 25 s. That wait is documented, and the seed had no other fault. A new check holds every stop to 50 s, with no excuse for arrivals or a job's own ending | awaits its independent check |
+| `test_a_registry_that_takes_no_servers_writes_is_ridden_out` | Deleted again. It asked a function that the fix does not use, and had already been replaced by `test_a_leader_that_cannot_commit_makes_way_only_if_another_could` | awaits its independent check |
