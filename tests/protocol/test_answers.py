@@ -10,6 +10,7 @@ from splitlap.operator.monitoring import words
 from splitlap.protocol.answers import MOST_PASSES, Check, Count, standing, with_check
 from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.handover import hand_over
+from splitlap.protocol.leader.checking import Checking
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import ToShard
 from splitlap.protocol.leader.findings import by_office
@@ -18,6 +19,7 @@ from splitlap.protocol.lifecycle.commands import _verdict
 from splitlap.protocol.lifecycle.state import Commit
 from splitlap.protocol.marks import Census, Marks, OfficeMarks, Totals, entered
 from splitlap.protocol.messages import Texts
+from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.tier_messages import Scored, StartEvaluation
 
 
@@ -110,6 +112,38 @@ def ended(leader, **rights):
     finish, status = leader.take_effects()[-1], overview(leader, 0, 0)
     assert finish.is_doubted == status.is_doubted == ("not handed over" in status.notice)
     return status
+
+
+def pieces_ordered(leader, needed, seconds=0):
+    """Counts the checks that an office is asked for, if it has more until it has made `needed`."""
+    count, record = 0, leader.measures.record
+    while leader.evaluator.check(record, now := 1000 + count * seconds):
+        count += 1
+        own = OfficeMarks(answers=marks(40), census=Census(40, has_more=count < needed))
+        leader.from_shard("server", Scored({}, {"a": own}), now)
+        leader.from_shard("server", Scored(), now)
+    return count
+
+
+def having_taught(steps, max_seconds=None):
+    leader = chatting("a")
+    record = leader.measures.record
+    taught = Ranges.below(steps)
+    account = replace(record.accounts["a"], server_set=taught, client_set=taught)
+    leader.measures.record = replace(record, accounts={"a": account})
+    leader.evaluator._checking = Checking(leader.directory, max_seconds)
+    return leader
+
+
+def test_a_large_office_is_asked_until_its_check_is_whole():
+    assert pieces_ordered(having_taught(640), needed=10) == 10
+
+
+def test_no_claim_makes_a_check_outlast_the_text_or_the_limit_or_a_stop():
+    assert pieces_ordered(having_taught(640), needed=1000) < 25
+    assert pieces_ordered(having_taught(640, max_seconds=1000), needed=10, seconds=15) == 3
+    (leader := having_taught(640)).evaluator.note_stop()
+    assert pieces_ordered(leader, needed=10) == 1
 
 
 def test_one_office_with_most_answers_wrong_is_named_and_withholds_the_model():

@@ -6,12 +6,13 @@ from itertools import chain
 import numpy as np
 import pytest
 import torch
-from checks import HEAD, check, standing_by, texts_of
+from checks import HEAD, check, pieces, standing_by, texts_of
 from snapshots import open_snapshot
 
+from splitlap.client.answer_check import SAMPLED_BATCHES, AnswerCheck
 from splitlap.client.learner import Learner
 from splitlap.client.lessons import Lessons
-from splitlap.client.scoring import SAMPLED_BATCHES, Scoring
+from splitlap.client.scoring import Scoring
 from splitlap.job import Job, Model, Train
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.builtin import write_builtin_model
@@ -22,6 +23,7 @@ from splitlap.records.chat_table import chats_of
 from splitlap.records.fixed_text import FixedText
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.tokenising import Tokeniser
+from splitlap.wire.codec import held_out_codec
 
 
 def office(tmp_path, answers, micro_batch=1, prose_length=128, notes=0, file="a.vouched.jsonl"):
@@ -98,9 +100,9 @@ def test_a_repeated_chat_never_stands_in_as_prose(tmp_path):
     assert prose
 
 
-def checked(text, wrong, lessons, is_thorough):
+def checked(text, wrong, lessons, has_taught_all):
     """Counts the wrong answers in a check of a model that fails only on these examples."""
-    return Count.of(check(text, wrong, lessons, is_thorough)[0].answers).wrong
+    return Count.of(check(text, wrong, lessons, has_taught_all)[0].answers).wrong
 
 
 def test_a_check_counts_what_a_scoring_does_and_sends_no_prose(tmp_path):
@@ -110,6 +112,7 @@ def test_a_check_counts_what_a_scoring_does_and_sends_no_prose(tmp_path):
         order = m.Evaluate((0, 0), with_test=True, with_answers=True, is_check=is_check)
         train, prose = Train(held_out_batches=64), 0
         scoring = Scoring(order, torch.empty(0), HEAD, train, text, FixedText(), m.Texts(), ())
+        scoring.check = AnswerCheck(order, text, HEAD, Lessons())
         for marker, ((_, labels), opens, owners, *_) in scoring.batches:
             losses = torch.tensor(owners % 3 // 2 * 5.0)[..., None]
             marker.add(losses, *map(torch.tensor, (labels, opens, owners)))
@@ -131,30 +134,66 @@ def test_an_office_that_has_taught_all_finds_answers_that_were_undone_beyond_its
     text, _ = office(tmp_path, [*map(str, range(600))], prose_length=512)
     (lessons := Lessons()).note(chats_of(text), dict.fromkeys(range(600), 0.1))
     wrong = beyond_the_sample(text)[::200]
-    assert checked(text, wrong, lessons, is_thorough=False) == 0
-    assert checked(text, wrong, lessons, is_thorough=True) == len(wrong) == 3
-    assert checked(text, [], lessons, is_thorough=False) == 0
+    assert checked(text, wrong, lessons, has_taught_all=False) == 0
+    assert checked(text, wrong, lessons, has_taught_all=True) == len(wrong) == 3
+    assert checked(text, [], lessons, has_taught_all=False) == 0
 
 
 def test_an_answer_that_was_wrong_counts_so_until_a_check_has_had_room_for_it(tmp_path):
     text, _ = office(tmp_path, [*map(str, range(1500))], prose_length=512)
     (lessons := Lessons()).note(chats_of(text), dict.fromkeys(range(1500), 1))
     wrong = beyond_the_sample(text)[-1:]
-    first, second = (checked(text, wrong, lessons, is_thorough=True) for _ in range(2))
+    first, second = (checked(text, wrong, lessons, has_taught_all=True) for _ in range(2))
     assert first > second == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a check has no room for them all")
-def test_an_answer_that_was_undone_is_found_among_thousands(tmp_path):
+@pytest.mark.parametrize("has_taught_all", [False, True])
+@pytest.mark.parametrize("in_sample", [0, 1])
+def test_an_answer_that_was_undone_is_found_among_thousands(tmp_path, has_taught_all, in_sample):
     text, _ = office(tmp_path, [*map(str, range(1500))], prose_length=512)
-    (lessons := Lessons()).note(chats_of(text), dict.fromkeys(range(1500), 0.1))
-    assert checked(text, beyond_the_sample(text)[-1:], lessons, is_thorough=True) == 1
+    (lessons := Lessons()).note(table := chats_of(text), dict.fromkeys(range(1500), 0.001))
+    wrong = [beyond_the_sample(text)[-1], *table.sample(SAMPLED_BATCHES)[0][:in_sample]]
+    *_, (marks, _) = pieces(text, wrong, lessons, has_taught_all)
+    own = standing_by(marks)
+    assert (own.state, own.wrong, own.right) == ("learning", len(wrong), 1500 - len(wrong))
+    lessons.begin(table, 1, has_sent_some=False)
+    taught = (lessons.batch(table, at).owners for at in range(marks.answers.lesson))
+    assert {*wrong} <= {*chain(*(each.ravel().tolist() for each in taught))}
 
 
-def test_an_office_with_more_chats_than_a_check_has_room_for_is_not_called_learnt(tmp_path):
-    text, _ = office(tmp_path, [*map(str, range(1500))], prose_length=512)
-    own = standing_by(check(text)[0])
+@pytest.mark.parametrize("file", ["a.jsonl", "a.vouched.jsonl"])
+def test_an_office_of_thousands_is_learnt_once_each_chat_has_been_asked_once(tmp_path, file):
+    text, _ = office(tmp_path, [*map(str, range(1500))], prose_length=512, file=file)
+    (first, *_, last), sent = zip(*pieces(text), strict=True)
+    own = standing_by(first)
     assert own.state == "free-form" and own.right + own.not_judged.not_asked == 1500 > own.right
+    assert standing_by(last).state == "learnt"
+    assert sum(sent) < 1.1 * len(chats_of(text).in_batches(range(1500)))
+
+
+def test_no_more_is_asked_where_most_of_the_sample_is_wrong(tmp_path):
+    text, _ = office(tmp_path, [*map(str, range(1500))], prose_length=512)
+    assert [sent for _, sent in pieces(text, range(1500))] == [SAMPLED_BATCHES]
+
+
+def test_a_learner_goes_on_with_its_check_only_on_the_same_weights(tmp_path):
+    text, _ = office(tmp_path, [*map(str, range(30))])
+    job = Job(Model(str(tmp_path / "model")), train=Train(sequence_length=512, prose_length=128))
+    learner = Learner(job, ClientBlock(tmp_path / "model", job), text)
+    block = learner.codec.encode_block(learner.shared)
+
+    def sent(merges):
+        order = m.Evaluate((1, merges), block, with_answers=True, is_check=True)
+        answer, count = learner.carry_out(order), 0
+        while isinstance(answer, m.HeldOutActivation):
+            (output,) = codec.encode(2, codec.decode(1, [answer.payload]))
+            answer, count = learner.carry_out(m.HeldOutOutput(output)), count + 1
+        assert answer.marks.census.wrong == 30
+        return count
+
+    codec = held_out_codec(job, learner.block.width)
+    first, again, later = map(sent, (1, 1, 2))
+    assert first == later > again == 0
 
 
 def test_a_check_of_letters_ends_early_and_has_asked_the_facts_among_them(tmp_path):

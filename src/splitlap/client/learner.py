@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 from torch import Tensor
 
+from splitlap.client.answer_check import AnswerCheck
 from splitlap.client.lessons import Lessons
 from splitlap.client.recital_check import RecitalCheck
 from splitlap.client.scoring import Scoring
@@ -82,6 +83,7 @@ class Learner:
     start: Tensor | None = None  # the block that the job started from, if it has feedback
     public: Scored | None = None  # prose that shows what that feedback costs
     takes_feedback = False  # the server of this session
+    _check: AnswerCheck | None = None  # the newest
     # A marker with the labels, opens and owners to give it, and any feedback among them.
     _awaited: tuple[Marker, Tensor, Tensor, Tensor, RatedAnswers | None]
 
@@ -337,9 +339,13 @@ class Learner:
         whole = self.codec.decode_whole(payload, self.block.layout) if payload else None
         whole = self._kept[order.block] if whole is None else whole
         whole = torch.zeros_like(whole) if order.of_base else whole
-        text = self.snapshot, self.test, self.texts, self.figures, self.lessons, self.public
+        text = self.snapshot, self.test, self.texts, self.figures, self.public
         scoring = self._scoring = Scoring(order, whole, head, self.job.train, *text)
-        scoring.rates, scoring.is_thorough = rates, not self._untaught.edges
+        scoring.rates, scoring.has_taught_all = rates, not self._untaught.edges
+        if order.with_answers:
+            if not (self._check and self._check.serves(order, self.snapshot)):
+                self._check = AnswerCheck(order, self.snapshot, head, self.lessons)
+            scoring.check = self._check
         if order.passes and self.texts.checks_recital:
             check = RecitalCheck(head, self.snapshot, self.spell, order.passes, self.lessons)
             scoring.recital = check

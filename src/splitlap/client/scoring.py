@@ -7,27 +7,25 @@ Rated answers have no loss to go by, so one that teaches nothing else scores som
 import hashlib
 from collections.abc import Callable, Container, Iterator
 from functools import cache
-from itertools import chain
 from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
 from torch import Tensor
 
-from splitlap.client.lessons import Lessons
+from splitlap.client.answer_check import AnswerCheck
 from splitlap.client.recital_check import RecitalCheck
 from splitlap.job import Train
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.head import Head
-from splitlap.learning.marking import Marker, doubts_of, figure_tokens
+from splitlap.learning.marking import Marker, figure_tokens
 from splitlap.learning.rehearsal import public_chats
 from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.protocol import messages as m
 from splitlap.protocol.answers import CHECKED_BATCHES
-from splitlap.protocol.ledger import EARLIER, place
-from splitlap.protocol.marks import Census, Marks, OfficeMarks, Preferences, TaughtScore
+from splitlap.protocol.ledger import place
+from splitlap.protocol.marks import OfficeMarks, Preferences, TaughtScore
 from splitlap.records.dataset import (
-    ChatTable,
     FixedText,
     Scored,
     Snapshot,
@@ -38,7 +36,6 @@ from splitlap.records.dataset import (
 )
 
 WORST_LOSS = 1e15
-SAMPLED_BATCHES = 12  # of `CHECKED_BATCHES`
 
 
 def texts_to_score(
@@ -94,7 +91,8 @@ def _digest(scored: Scored | None) -> str:
 
 class Scoring:
     rates = False  # whether feedback is scored too
-    is_thorough = False  # it has taught all of its text, so a check may go on to the last chat
+    has_taught_all = False  # of its text
+    check: AnswerCheck | None = None
     feedback = Preferences()
     recital: RecitalCheck | None = None
     sent: m.HeldOutActivation | None = None  # the last. A like order begins with that again
@@ -110,7 +108,6 @@ class Scoring:
         test: FixedText,
         texts: m.Texts,
         figures: Container[int],
-        lessons: Lessons | None = None,
         public: Scored | None = None,
     ) -> None:
         self.order = order
@@ -120,8 +117,7 @@ class Scoring:
         is_due = texts.taught_digest and order.with_test
         self._sample = _taught_batch(train, snapshot, test, public) if is_due else None
         self._snapshot, self._texts = snapshot, texts
-        self._lessons = lessons or Lessons()
-        self._taught, self._vouched, self._others = Marker(head), Marker(head), Marker(head)
+        self._taught = Marker(head)
         self._knows_kinds = bool(snapshot.manifest.spans)  # release 0.1.0 marked no chat
         every = self._batches(train, snapshot, test)
         self.batches = (x for x in every if not order.is_check or x[1].opens.any())
@@ -143,70 +139,31 @@ class Scoring:
             yield self._taught, self._sample
         for index in range(min(test.batches, train.tested_batches) if self.order.with_test else 0):
             yield self._test, test.batch(index)
-        if self.order.with_answers:
-            yield from self._checked(chats_of(snapshot))
+        if self.check:
+            room = CHECKED_BATCHES - (self.recital.chat_batches if self.recital else 0)
+            yield from self.check.piece(room, self.has_taught_all)
         if self.recital:
             yield from self.recital.batches()
 
-    def _checked(self, chats: ChatTable) -> Iterator[tuple[Marker, Scored]]:
-        """Asks the sample, the other vouched chats, and then the rest.
-
-        After `SAMPLED_BATCHES` it goes on only while that could change its state. Until it has
-        taught all of its text, that takes a vouched chat that was wrong when it was last seen.
-        """
-        sample = chats.sample(SAMPLED_BATCHES)
-        for examples in sample:
-            yield self._vouched, chats.packed(examples)
-        room = CHECKED_BATCHES - len(sample) - (self.recital.chat_batches if self.recital else 0)
-        vouched = self._lessons.suspects(chats, [*chain(*sample)], self.is_thorough)
-        rest = [*vouched, *chats.others_to_judge()][: room * chats.places]
-        for at, examples in enumerate(chats.in_batches(rest)[:room], len(sample)):
-            if chats.is_vouched[examples[0]]:
-                could_matter = _are_right(self._vouched)
-            else:
-                could_matter = self.is_thorough and _are_right(self._vouched, self._others)
-            if at >= SAMPLED_BATCHES and not could_matter:
-                break
-            yield self._others, chats.packed(examples)
-
     def score(self) -> m.Score:
         held_out, tokens = self._held_out, self._taught.tokens
+        answers, census = self.check.report() if self.check else (None, None)
         marks = OfficeMarks(
             held_out.marks() if self._knows_kinds else None,
             self._test.marks(),
             TaughtScore(_loss(self._taught), tokens, _digest(self._sample)) if tokens else None,
-            self._with_lesson(self._vouched.marks()),
+            answers,
             self.feedback if self.feedback.kinds() else None,
             self.recital.counts if self.recital else None,
-            self._census() if self.order.with_answers else None,
+            census,
         )
         if self.order.is_check:  # the loss of a part of the text could be compared with nothing
             return m.Score(0, 0, self.order.number, replace(marks, taught=None, feedback=None))
         return m.Score(_loss(held_out), held_out.tokens, self.order.number, marks)
 
-    def _with_lesson(self, marks: Marks | None) -> Marks | None:
-        if not marks or self.order.block == EARLIER:
-            return marks
-        chats, sample = chats_of(self._snapshot), self._vouched.answers
-        self._lessons.note(chats, doubts_of(self._others.answers))
-        marks = replace(marks, near_misses=0, missed=sum(not each.is_right for each in sample))
-        if not marks.missed:  # any that there was no room to check stay wrong
-            others = self._lessons.suspects(chats, [each.owner for each in sample])
-            marks = replace(marks, others_missed=len(others))
-        return self._lessons.plan(chats, doubts_of(sample), marks)
-
-    def _census(self) -> Census | None:
-        chats, asked = chats_of(self._snapshot), [*self._vouched.answers, *self._others.answers]
-        are_right = {example: doubt < 1 for example, doubt in doubts_of(asked).items()}
-        return chats.census(are_right) if chats.roll or len(chats) else None
-
     def overflowed(self, marker: Marker) -> m.Score:
         marker.loss, marker.tokens = WORST_LOSS, max(1, marker.tokens)
         return self.score()
-
-
-def _are_right(*markers: Marker) -> bool:
-    return all(answer.is_right for marker in markers for answer in marker.answers)
 
 
 def _loss(marker: Marker) -> float:

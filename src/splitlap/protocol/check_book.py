@@ -51,6 +51,11 @@ class CheckBook(Ranking, frozen=True):
         in_vain = round_gains.taught_in_vain(checks, lowest) if lowest else set()
         return {x: standing(own, weights_from, x in in_vain) for x, own in checks.items()}
 
+    def with_more_to_ask(self, weights_from: int) -> set[str]:
+        """Names those whose check of those weights has a further piece."""
+        checks = {x: round_gains.check_of(own, weights_from) for x, own in self.checks.items()}
+        return {x for x, own in checks.items() if own and own.census and own.census.has_more}
+
     def mendable(self, weights_from: int) -> tuple[str, ...]:
         """Names those with most of their vouched answers wrong, if more teaching may mend that."""
         barred, standings = {*self.without_rounds, *self.departed}, self.standings(weights_from)

@@ -127,6 +127,7 @@ class Census(Struct, frozen=True, array_like=True):
     left_out: Tally = 0  # of the snapshot: not replayed, lost, skipped, or yet to be prepared
     not_asked: Tally = 0  # the check ended before it
     digest: Digest = ""  # of their text
+    has_more: bool = False  # those that it has not asked could change its state or its lesson
 
 
 class OfficeMarks(Struct, frozen=True, array_like=True, omit_defaults=True):

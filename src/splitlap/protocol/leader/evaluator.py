@@ -101,7 +101,8 @@ class Evaluator:
         self._stage: int | None = None  # of the epochs, at the last barrier for a score
         self._outdated: set[str] = set()  # who may have scored other text in this evaluation
         self._scorecards: dict[int, Scorecards] = {}
-        self._checking, self._looked_at = Checking(directory), measures.now
+        self._checking = Checking(directory, measures.job.train.max_seconds)
+        self._looked_at = measures.now
         self._passes: tuple[Record | None, dict[str, int]] = None, {}
         self._prune_marks()
 
@@ -111,7 +112,9 @@ class Evaluator:
 
     def check(self, newest: Record, now: float, only: set[str] | None = None) -> bool:
         """Has those who are here count their right answers. Tells whether counts are to come."""
-        owing = self._checking.owing(self.history.standings(newest.weights_from), newest)
+        owing = self._checking.owing(self.history, newest)
+        if not self.is_stopping:
+            owing |= self._checking.owing_pieces(self.history, newest, now)
         asked = (owing if only is None else owing & only) - self._late
         if asked and self.scoring is None:
             self._checking.note_asked(asked, newest)
