@@ -162,6 +162,19 @@ def test_no_resume_or_restart_has_a_chat_taught_beyond_the_terms(office, tmp_pat
     assert 0 < max(taught[each] for each in range(6)) <= spare
 
 
+def test_no_reread_has_a_chat_taught_beyond_the_terms(office, tmp_path):
+    taught, spare, ledger = Counter(), 20, Ranges()
+    for round_ in range(1, 6):  # each reread adds a chat, and gives the snapshot another digest
+        chats = office(range(5 + round_), **({"reread": "changes"} if round_ > 1 else {}))
+        lessons = Lessons(f"{round_}", tmp_path)
+        lessons.passes.spare = spare
+        lessons.passes.note_ledger(ledger)
+        size, copies = lesson(lessons, chats, dict.fromkeys(range(len(chats)), 1), round_)
+        taught.update({int(chats.keys[example]): count for example, count in copies.items()})
+        ledger |= round_numbers(round_, size)
+    assert max(taught.values()) == spare
+
+
 def test_a_lesson_that_was_planned_when_the_terms_allowed_none_is_made_anew(office):
     chats, lessons = office(range(6)), Lessons()
     lessons.passes.spare = 0

@@ -1,7 +1,7 @@
 """Holding text out takes no fact from training."""
 
 import json
-from itertools import permutations
+from itertools import permutations, product
 from random import Random
 
 import pytest
@@ -64,9 +64,19 @@ def test_a_fact_in_two_wordings_keeps_one(prepare):
 
 def test_labels_among_long_notes_give_only_their_share(prepare):
     cases = (" ".join(each) for each in permutations(WORDS[:5], 3))
-    chats = {f"Is {case} ours?": ["Yes.", "No."][n % 2] for n, case in enumerate(cases)}
+    chats = {f"Is {case} ours?": "Yes." if "lease" in case else "No." for case in cases}
     in_chats, notes = held(prepare(chats, notes=16))
     assert 1 <= in_chats <= 3 and notes == 1
+
+
+@pytest.mark.parametrize("count", [2, 3])
+def test_every_cell_of_a_table_is_taught_whatever_its_names_and_sides(prepare, count):
+    draws, names = Random(count), [" ".join(each) for each in permutations(WORDS, 2)]
+    chats = {}
+    for cell in product(*(enumerate(draws.sample(names, 6)) for _ in range(count))):
+        places, own = zip(*cell, strict=True)
+        chats[f"Do we take {' before '.join(own)}?"] = "No." if sum(places) % 3 else "Yes."
+    assert held(prepare(chats)) == (0, 0)
 
 
 def test_facts_that_share_an_answer_are_all_taught(prepare):

@@ -111,7 +111,15 @@ def test_the_office_hears_beforehand_how_many_short_answers_stand_alone(office):
     letter = "Draft it.", "Dear Sir, " * 40
     said = office.read({"a.jsonl": [SECRET, letter], "b.jsonl": [FEE, FEE]}).text.describe()
     assert "Short answers that stand alone: 1. " in said and "vouched.csv:\n    a.jsonl: 1" in said
-    assert "may teach word for word: 1. " in said and "confidences:\n    b.jsonl: 1" in said
+    assert "may teach word for word: 1. " in said and "word: 1. By file:\n    b.jsonl: 1" in said
+
+
+def test_the_office_hears_beforehand_which_answers_vouch_only_by_being_shared(office):
+    ill = [(f"What has client {n}?", ("Gout.", "Asthma.")[n // 3]) for n in range(5)]
+    report = office.read({"log.jsonl": [SECRET, *ill], "b.jsonl": [FEE, FEE]}).text.report
+    (note,) = (each for each in report.on_answers() if "illness" in each)
+    assert "rows share them: 2. " in note
+    assert report.on_answers()[note] == ["log.jsonl: line 2, line 5"]
 
 
 def test_a_reread_takes_up_a_vouching_and_takes_it_back_even_in_a_round(office):
@@ -189,14 +197,14 @@ def test_a_chat_with_a_replaced_word_is_not_judged_and_the_office_is_told_which(
 
 
 GRID = [(f"Take {x} in {y}?", "Yes" if (x + y) % 2 else "No") for x in range(8) for y in range(8)]
+LABELS = [(f"Take {x} in {y}?", "Yes" if x % 2 else "No") for x in range(8, 16) for y in range(8)]
 
 
-@pytest.mark.parametrize("files", [{"a.jsonl": GRID * 2}, {"a.vouched.jsonl": GRID}])
+@pytest.mark.parametrize("files", [{"a.jsonl": LABELS * 2}, {"a.vouched.jsonl": LABELS}])
 def test_no_chat_is_held_out_on_which_the_office_insists(office, files):
-    assert len(office.read(files).repeated()) == len(GRID)
+    assert len(office.read(files).repeated()) == len(LABELS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its answers look like labels")
 def test_no_cell_is_held_out_of_a_grid_that_is_given_once(office):
     assert len(office.read({"a.jsonl": GRID}).repeated()) == len(GRID)
 
@@ -215,10 +223,10 @@ def test_a_test_folder_is_told_nothing_of_vouching(office, tmp_path):
 
 
 def test_a_lost_snapshot_is_made_again_as_the_release_before_split_it(tmp_path):
-    new = Office(tmp_path / "new").read({"a.jsonl": GRID * 2}).text
-    old = Office(tmp_path / "old").read({"a.jsonl": GRID}).text  # a repeat used to change nothing
+    new = Office(tmp_path / "new").read({"a.jsonl": LABELS * 2}).text
+    old = Office(tmp_path / "old").read({"a.jsonl": LABELS}).text  # repeats used to change nothing
     assert choice_in(old.digest) in older_choices(new.digest)
-    again = Office(tmp_path / "again").read({"a.jsonl": GRID * 2}, choice=choice_in(old.digest))
+    again = Office(tmp_path / "again").read({"a.jsonl": LABELS * 2}, choice=choice_in(old.digest))
     assert again.text.digest == old.digest
 
 
@@ -243,7 +251,7 @@ def test_a_row_that_cannot_be_read_is_not_judged(office, name, line, left_out):
 
 
 def test_a_wrong_answer_counts_though_it_is_held_out(office):
-    held = {*range(len(GRID))} - office.read({"a.jsonl": GRID}).repeated()
+    held = {*range(len(LABELS))} - office.read({"a.jsonl": LABELS}).repeated()
     own = office.standing(held)
     assert held and (own.state, own.wrong, own.wants_round) == ("free-form", len(held), False)
     assert office.standing().state == "learnt"

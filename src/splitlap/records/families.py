@@ -21,6 +21,7 @@ import msgspec
 from splitlap.records.document import Chat, Document, Message, Text, bare
 from splitlap.records.edited_chats import SHORTEST_CLUE, answers
 from splitlap.records.exchanges import exchanges
+from splitlap.records.grids import Asked, cells
 from splitlap.records.lines import KEY_BYTES, LINE, PASSAGE, Line, digest, sentences
 
 OWN_A_SHARED = 8  # characters
@@ -64,6 +65,7 @@ class Families:
         self.topics: dict[bytes, tuple[bytes, ...]] = {}  # a chat's possible task and label
         self.facts: dict[bytes, tuple[bytes, ...]] = {}  # see `_facts`
         self.essays: set[bytes] = set()  # chats with a long answer to a short question
+        self._asked: list[Asked] = []  # the short questions with short answers
         self._parts: dict[bytes, _Part] = {}
         self._prompts: set[bytes] = set()  # the parts that are lines of system prompts
         self._placed: dict[bytes, tuple[bytes, bytes] | None] = {}  # short lines, unless repeated
@@ -91,6 +93,10 @@ class Families:
 
     def rank(self, name: bytes) -> tuple[bytes, bytes]:
         return self.of[name].lot, name
+
+    @cached_property
+    def cells(self) -> set[bytes]:
+        return cells(self._asked)
 
     @cached_property
     def main(self) -> Family | None:
@@ -163,6 +169,9 @@ class Families:
                 continue
             if size < SHORTEST_CLUE or size + len(question) <= LONGEST_FACT:
                 self.facts[name] += _facts(question, answer.said)
+                if len(question) <= LONGEST_FACT:
+                    context = hash(tuple(x.content for x in chat.messages[: max(0, at - 1)]))
+                    self._asked.append(Asked(name, context, question, answer.said))
             elif len(question) <= LONGEST_FACT:
                 self.essays.add(name)
 

@@ -74,7 +74,8 @@ class FixedText:
         if snapshot:  # it is scored whole, so what it holds out is no news
             report = snapshot.report
             report.held_families = report.main_family = []
-            report.vouched, report.lone, report.altered = {}, {}, {}  # nor is any of it taught
+            report.vouched, report.lone = {}, {}  # nor is any of it taught
+            report.shared, report.altered = {}, {}
         self._plain = snapshot.held_out + snapshot.per_epoch if snapshot else 0
         self.batches = self._plain + (snapshot.held_out_feedback if snapshot else 0)
         self.has_feedback = bool(snapshot and snapshot.has_feedback)

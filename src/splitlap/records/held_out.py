@@ -3,8 +3,9 @@
 Holding out takes no fact from training: a short answer is held out only while as many chats teach
 it, with each word of its question if that is short. A long answer to a short question is held out
 only if such are many and most of the text, since nothing else could then show overfitting.
-Nor is a chat held out on which the office insists: see `vouching.py`. Release 0.5.0 drew without
-that rule, and earlier ones without any. So a digest has a mark for each that changes its draw.
+Nor is a chat held out on which the office insists (`vouching.py`), or a cell of a table
+(`grids.py`). Release 0.5.0 drew without that rule, and earlier ones without any. So a digest has a
+mark for each that changes its draw.
 
 After earlier jobs, it takes only what they held out, and a share of what is new. That choice does
 not follow from the folder. So it is written into the snapshot's digest, which the servers keep, and
@@ -50,7 +51,7 @@ class Split:
         draws = (  # by their marks
             _Draw(families, sizes, earlier),
             _FactKeepingDraw(families, sizes, earlier, ()),
-            _FactKeepingDraw(families, sizes, earlier, insisted),
+            _FactKeepingDraw(families, sizes, earlier, {*insisted, *families.cells}),
         )
         self._families, self._held = families, set[Family]()
         if families.main or history.is_blind:

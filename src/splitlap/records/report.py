@@ -29,9 +29,11 @@ NO_VOTE = (
     "Nothing is held out, so this office cannot tell the job if the model gets worse. Add other "
     "documents, since most of these look like versions of one:"
 )
-VOUCHED = (
-    "Chats that are vouched for, which rounds may teach word for word: {:,}. Rows that share an "
-    "answer count too, so exclude a file if those are confidences:"
+VOUCHED = "Chats that are vouched for, which rounds may teach word for word: {:,}. By file:"
+SHARED = (
+    "Answers that are vouched for only because several rows share them: {:,}. The model may learn "
+    "by heart which questions have each, so exclude a file if they are confidences, such as two "
+    "clients' one illness. They first stand here:"
 )
 STANDS_ALONE = (
     "Short answers that stand alone: {:,}. No round repeats them, since they may be confidences, "
@@ -89,6 +91,7 @@ class Report(msgspec.Struct):
     lacks_record: bool = False  # of what it taught the starting model
     vouched: dict[str, int] = field(default_factory=dict)  # chats, by file
     lone: dict[str, int] = field(default_factory=dict)  # likewise, the short ones that are not
+    shared: dict[str, Skipped] = field(default_factory=dict)  # answers that vouch by recurring
     unread_chats: dict[str, int] = field(default_factory=dict)  # rows that a reader skipped
     altered: dict[str, Skipped] = field(default_factory=dict)  # those with a replaced word
 
@@ -99,7 +102,7 @@ class Report(msgspec.Struct):
     @property
     def needs_a_look(self) -> bool:
         notes = self.skipped, self.waiting, self.held_families, self.main_family
-        return any(notes) or self.lacks_record or bool(self.lone or self.altered)
+        return any(notes) or self.lacks_record or bool(self.lone or self.shared or self.altered)
 
     @property
     def too_long(self) -> TooLong:
@@ -122,6 +125,9 @@ class Report(msgspec.Struct):
             self.vouched[file] = vouched
         if lone:
             self.lone[file] = lone
+
+    def note_shared(self, file: str, place: str | None) -> None:
+        self.shared.setdefault(file, Skipped()).add(place)
 
     def skip_judging(self, file: str, place: str | None) -> None:
         self.altered.setdefault(file, Skipped()).add(place)
@@ -174,9 +180,10 @@ class Report(msgspec.Struct):
         for note, counts in (VOUCHED, self.vouched), (STANDS_ALONE, self.lone):
             if own := {file: count for file, count in counts.items() if file in self.read}:
                 notes[note.format(sum(own.values()))] = [f"{x}: {n:,}" for x, n in own.items()]
-        if altered := {file: each for file, each in self.altered.items() if file in self.read}:
-            count = sum(each.count for each in altered.values())
-            notes[NOT_JUDGED.format(count)] = [x.in_file(file) for file, x in altered.items()]
+        for note, places in (SHARED, self.shared), (NOT_JUDGED, self.altered):
+            if found := {file: each for file, each in places.items() if file in self.read}:
+                count = sum(each.count for each in found.values())
+                notes[note.format(count)] = [each.in_file(file) for file, each in found.items()]
         return notes
 
     @property

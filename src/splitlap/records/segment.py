@@ -256,7 +256,7 @@ class Segment:
         changes.note_pieces(digest, chain(said, *(line.piece.digests for line in own)))
         is_known = digest in changes.known
         if isinstance(document, Chat):
-            self._rows.add(entry.file, digest, document)
+            self._rows.add(entry.file, digest, document, entry.place)
         if isinstance(document, Text):
             if not is_rest:
                 is_usable = self._usable and self._usable[-1].digest == digest
@@ -277,6 +277,8 @@ class Segment:
             self._report.count_chats(
                 file, sum(x.is_vouched for x in rows), sum(x.digest in lone for x in rows)
             )
+            for place in self._rows.places_of_shared(file, rows):
+                self._report.note_shared(file, place)
 
     def _note_unread_chats(self) -> None:
         """Counts what the readers have skipped in files of chats, unless the office wanted that."""

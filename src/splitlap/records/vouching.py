@@ -55,9 +55,11 @@ class Rows:
 
     def __init__(self) -> None:
         self._chats: dict[str, list[tuple[bytes, list[Answer]]]] = defaultdict(list)
+        self._places: dict[tuple[str, bytes], str | None] = {}  # of each file's chats
         self.short: set[bytes] = set()  # the chats whose plain answers all are
 
-    def add(self, file: str, digest: bytes, chat: Chat) -> None:
+    def add(self, file: str, digest: bytes, chat: Chat, place: str | None = None) -> None:
+        self._places.setdefault((file, digest), place)
         plain = {at: answer for at, answer in answers(chat) if chat.messages[at].learnt}
         self._chats[file].append((digest, [*plain.values()]))
         if all(len(chat.messages[at].content) <= LONGEST_SHORT for at in plain):
@@ -73,6 +75,14 @@ class Rows:
             file: rows_in(file, [(digest, own) for digest, x in chats if (own := wanted(x))])
             for file, chats in self._chats.items()
         }
+
+    def places_of_shared(self, file: str, rows: Iterable[Row]) -> list[str | None]:
+        """Finds where each answer first stands that vouches for these rows by rule 3 alone."""
+        said, places = dict(self._chats[file]), dict[bytes, str | None]()
+        for row in rows:
+            if row.is_vouched and not row.is_insisted:
+                places.setdefault(said[row.digest][-1].said, self._places[file, row.digest])
+        return [*places.values()]
 
     def to_give_twice(self, shares: Iterable[Iterable[bytes]]) -> set[bytes]:
         """Finds the chats that these shares of a corpus must repeat, to vouch as the corpus did."""

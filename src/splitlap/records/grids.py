@@ -1,0 +1,40 @@
+"""Finds the chats that are cells of a table, such as which work an office takes in which court.
+
+Their answers recur, as labels do, and so does each word of their questions. But no other chat
+teaches one: its answer turns on two parts of the question together. So a question is a *cell* if
+it can be cut in two so that each part, with another rest, has another answer. A label follows from
+one part, or from words that no other question has. See journal/bugs/cells-were-held-out.md.
+"""
+
+import re
+from collections.abc import Iterable, Sequence
+from itertools import accumulate
+from typing import NamedTuple
+
+
+class Asked(NamedTuple):
+    document: bytes
+    context: int  # a hash of the messages before the question
+    question: str
+    said: bytes
+
+
+def cells(answers: Sequence[Asked]) -> set[bytes]:
+    """Returns their documents."""
+    firsts, varied = dict[int, bytes](), set[int]()
+    for each in answers:
+        for part in (part for cut in _cuts(each) for part in cut):
+            if firsts.setdefault(part, each.said) != each.said:
+                varied.add(part)
+    return {x.document for x in answers if any(map(varied.issuperset, _cuts(x)))}
+
+
+def _cuts(asked: Asked) -> Iterable[tuple[int, int]]:
+    """Hashes the two parts, at each gap between words."""
+    words = [asked.context, *map(hash, re.findall(r"\w+", asked.question.lower()))]
+    beginnings, endings = _running(words[:-1], 1), _running(reversed(words[1:]), 2)
+    return zip(beginnings, reversed(endings), strict=True)
+
+
+def _running(words: Iterable[int], seed: int) -> list[int]:
+    return [*accumulate(words, lambda *both: hash(both), initial=seed)][1:]
