@@ -29,7 +29,7 @@ A chat whose *question* has a replaced word may be repeated if its answer has no
 
 **What is reported** is a `Census` of the folder's chats. The snapshot has a *roll* of them all, with the documents that teach each, so a chat that was lost, skipped or not replayed still counts. Held-out chats are asked too. To count them as not judged would have named every office that teaches labels.
 
-A check sends at most 64 micro-batches, as before. After 12 it goes on only while that could change the office's state. So letters cost what they did, and running out of room can only deny "learnt".
+After 12 micro-batches a check goes on only while that could change the office's state or its lesson, so letters cost what they did. A large office's goes on [in pieces](bugs/checks-had-no-room.md).
 
 The states keep their names, since offices of 0.5.0 decode them. `marking.is_near` stays for the warning beside held-out and test scores, and decides nothing.
 
@@ -43,7 +43,7 @@ An independent test gave 24 clients eight illnesses, in one file. Each answer th
 | More than two rows | One more threshold. A large office has fifty clients with one diagnosis. |
 | Only a name or a repeated row vouches | No leak. But at defaults no office's labels or reworded facts then get a round, and one pass leaves them at about chance among 400 offices. Every job of release 0.5.0 that teaches answers would end with them wrong. |
 
-**The rule stays.** "Which court hears file 12? North" and "What ails the client of file 12? Asthma" are two equal cases, so no rule on the text can teach one and not the other. What leaks is the link from a question to an answer that several clients share. With pseudonyms on, a client's name in that question is a made-up one. It remains a known issue, with its test.
+**The rule stays.** "Which court hears file 12? North" and "What ails the client of file 12? Asthma" are two equal cases, so no rule on the text can teach one and not the other. What leaks is the link from a question to an answer that several clients share. With pseudonyms on, a client's name in that question is a made-up one. It remains a known issue, with its test. `check` and the page name the first row of each answer that vouches only by being shared. They give its place and not its words, since the report is stored, and is made before names are replaced.
 
 ## Recital in chats
 

@@ -90,6 +90,6 @@ class AnswerCheck:
         chats, doubts = self._chats, doubts_of(self._sampled.answers) | self._doubts
         if not (chats.roll or len(chats)):
             return None
-        census = chats.census({example: doubt < 1 for example, doubt in doubts.items()})
         unasked = self._unasked(is_thorough=True)
-        return replace(census, has_more=bool(unasked) and self._could_matter(unasked[0]))
+        has_more = bool(unasked) and self._could_matter(unasked[0])
+        return chats.census({example: doubt < 1 for example, doubt in doubts.items()}, has_more)

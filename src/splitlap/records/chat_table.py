@@ -87,7 +87,7 @@ class ChatTable:
         """Returns the examples with these keys that are still there, and still vouched for."""
         return [self._vouched_by_key[key] for key in keys if key in self._vouched_by_key]
 
-    def census(self, are_right: Mapping[int, bool]) -> Census:
+    def census(self, are_right: Mapping[int, bool], has_more: bool) -> Census:
         """Accounts for every chat of the roll, given the examples that a model was asked."""
         states = dict[int, set[str]]()
         for example, document in enumerate(self.documents.tolist()):
@@ -102,7 +102,7 @@ class ChatTable:
         for documents in self.roll:
             own = {state for each in documents for state in states.get(each, ["left_out"])}
             counts[next(state for state in WORST_FIRST if state in own)] += 1
-        return Census(**counts, digest=self.digest)
+        return Census(**counts, digest=self.digest, has_more=has_more)
 
     @cached_property
     def digest(self) -> str:
