@@ -1,5 +1,7 @@
 """A phase fixes its list and its deadline as it begins. Time is virtual."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 from test_failover import members, run, times
@@ -198,3 +200,17 @@ def test_the_simulator_sees_a_stop_that_passes_its_deadline(monkeypatch):
     monkeypatch.setattr(Leader, "_halt_if_overdue", lambda _: None)
     with pytest.raises(Violation, match="a stop took"):
         test_a_stop_keeps_its_deadline_if_it_comes_as_the_text_runs_out()
+
+
+def test_a_stop_that_follows_a_resume_at_once_ends_a_halted_job_again(monkeypatch):
+    monkeypatch.setattr(tier, "LONGEST_DRAIN_SECONDS", 600)  # its scores are to outlast a stop
+    specs = tuple(OfficeSpec(f"client-{n}", 10**4, 8, rtt=6, compute=1) for n in range(3))
+    world = World(Scenario(job(batch=2), specs))
+    until(world, lambda: world.referee.newest.record.saved)
+    world.tier.stop_for_good()
+    until(world, lambda: times(world, "finish", ending="stopped"))
+    halted, view = world.tier.generation, world.tier.view
+    world.tier.view = lambda: dataclasses.replace(view(), resume=2)
+    until(world, lambda: world.tier.final)
+    assert world.tier.generation.number == halted.number + 1
+    assert world.tier.final.ending == "stopped" and not world.tier.failures

@@ -36,6 +36,7 @@ class View:
     is_unsaved: bool = False  # that generation may have work that no checkpoint has
     upgraded: bool = True  # see `Rollout.is_upgraded`
     current: bool = True  # see `Rollout.is_current`
+    resume: int = 0  # the serial of the operator's last one
 
 
 class Health(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -645,6 +645,7 @@ class Failover(Core):
         is_alone = needs_witness(len(view.servers)) and not self.lineup.linked
         awaits_witness = is_alone and not view.stop_requested  # none may ever come
         leader.excuse_absence(awaits_witness or not knows_roster(view.seen_at, self.now))
+        leader.note_resume(view.resume)
         if view.stop_requested:
             leader.request("stopped")
         else:

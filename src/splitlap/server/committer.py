@@ -207,6 +207,7 @@ class Committer:
             fills_sums=begin.fills_sums,
         )
         self.leader.set_roster(watch.offices, watch.not_awaited)
+        self.leader.note_resume(watch.own_commit.orders.resume)
         if scoring := watch.own_commit.late_scoring:
             self.leader.note_stopped(scoring)
         self.poller = Poller(self._poll)

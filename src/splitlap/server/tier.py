@@ -205,6 +205,7 @@ class Tier:
             is_unsaved=commit.running,
             upgraded=watch.server.upgraded.is_set(),
             current=watch.server.current.is_set(),
+            resume=commit.orders.resume,
         )
 
     def _poll(self, now: float) -> None:

@@ -130,6 +130,7 @@ class Leader(Core):
         self._requests: set[Request] = set()
         self._asked_at = inf  # since when one has been in force
         self._late_scoring: LateScoring | None = None  # if the job has stopped already
+        self._resume = 0  # the serial of the last one
         self.puts_off_regrouping = False  # while its checkpoint could not be saved
         self._has_deadline = False  # for a regrouping, since a member must go
         self.holds_sum = holds_sum  # the last checkpoint has gradients for a last merge to step
@@ -331,6 +332,12 @@ class Leader(Core):
             self._patience = LAST_RETURN_SECONDS
         self.evaluator.open_list()
         self.request("stopped")
+
+    def note_resume(self, serial: int) -> None:
+        """Each ends the stop before it, though another may have followed since the last look."""
+        if serial > self._resume:
+            self._resume = serial
+            self.lift_stop()
 
     def lift_stop(self) -> None:
         if self._late_scoring:  # the next generation trains on, as after any stop
