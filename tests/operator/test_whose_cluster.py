@@ -21,6 +21,7 @@ from splitlap.server.watch import ALIVE_SECONDS
 from splitlap.storage.commit import JOB_KEY, Commit, read_commit, read_job
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.storage.registry_copy import RegistryCopy, write_copy
+from splitlap.storage.sightings import note_place
 from splitlap.storage.sqlite import SqliteRegistry
 from splitlap.wire.credentials import Identity
 from splitlap.wire.invite import read_invite
@@ -199,6 +200,29 @@ def test_a_copy_with_the_first_ones_path_and_host_name_confirms_no_command(
     server.sightings.write()
     assert main(command.split()) == 2 and "no server has confirmed" in capsys.readouterr().err
     server.registry.hold("alive/server", "it", 600)
+    assert main(command.split()) == 0
+
+
+@pytest.mark.parametrize("clone", ["of the disk", "of the files"])
+@pytest.mark.parametrize("command", ["remove first office", "resume first", "dismiss first office"])
+def test_nor_any_other_though_the_real_machine_takes_them_with_its_servers_down(
+    command, clone, monkeypatch, capsys
+):
+    monkeypatch.setattr("splitlap.operator.cluster.RESTART_SECONDS", 0)
+    monkeypatch.setattr("splitlap.operator.cluster.ALIVE_SECONDS", 0)
+    copied_cluster()
+    (server := open_server(Path("server.invite"))).note_start()
+    server.sightings.write()
+    note_place(server.registry)
+    shutil.copytree("first", "clone")
+    assert main(command.split()) == 0
+    if clone == "of the disk":
+        monkeypatch.setattr("splitlap.storage.sqlite.boot_id", lambda: "another")
+    else:
+        Path("first").rename("out of reach")
+        Path("clone").rename("first")
+    assert main(command.split()) == 2 and "no server has confirmed" in capsys.readouterr().err
+    Cluster.open(Path("first")).shared.hold("alive/server", "it", 600)
     assert main(command.split()) == 0
 
 

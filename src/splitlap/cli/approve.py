@@ -3,7 +3,7 @@
 import argparse
 
 from splitlap.cli.common import add_cluster_argument, add_job_number_argument
-from splitlap.operator.control import approve
+from splitlap.operator.control import approve, confirm_if_in_doubt
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -12,5 +12,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    print(f"The offices may now fetch checkpoint {approve(arguments.cluster, arguments.job)}.")
+    number = approve(arguments.cluster, arguments.job)
+    confirm_if_in_doubt(arguments.cluster)
+    print(f"The offices may now fetch checkpoint {number}.")
     return 0

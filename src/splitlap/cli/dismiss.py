@@ -3,7 +3,7 @@
 import argparse
 
 from splitlap.cli.common import add_cluster_argument
-from splitlap.operator.control import dismiss
+from splitlap.operator.control import confirm_if_in_doubt, dismiss
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -13,6 +13,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     dismiss(arguments.cluster, arguments.names)
+    confirm_if_in_doubt(arguments.cluster)
     names = ", ".join(map(repr, arguments.names))
     print(f"The job no longer waits for {names}. An office that comes in time still trains.")
     return 0

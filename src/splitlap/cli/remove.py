@@ -6,6 +6,7 @@ from pathlib import Path
 
 from splitlap.cli.common import add_cluster_argument
 from splitlap.operator.cluster import writing
+from splitlap.operator.control import confirm_if_in_doubt
 from splitlap.operator.removal import retrain, withdraw
 from splitlap.operator.removal_record import in_words
 from splitlap.storage.files import write_file
@@ -26,6 +27,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     cluster: Path = arguments.cluster
     findings = withdraw(cluster, arguments.name)
+    confirm_if_in_doubt(cluster)  # or the record could say in vain that models are withdrawn
     try:
         if findings.needs_retraining and not arguments.no_retrain:
             retrain(cluster, findings)

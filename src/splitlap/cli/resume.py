@@ -22,5 +22,6 @@ def run(arguments: argparse.Namespace) -> int:
         return with_settings(saved, arguments.set)
 
     control.resume(arguments.cluster, changed, arguments.job)
+    control.confirm_if_in_doubt(arguments.cluster)
     print("The servers that are up continue the job.")
     return 0

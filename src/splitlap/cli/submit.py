@@ -24,6 +24,7 @@ def run(arguments: argparse.Namespace) -> int:
     import_quickly("splitlap.learning.model")
     job, base = check_new_job(job, arguments.model)
     number = control.submit(arguments.cluster, job, base, bool(arguments.model))
+    control.confirm_if_in_doubt(arguments.cluster)
     print(
         f"Job {number} is now the current one. The servers go on to it, and so do offices that "
         "run with --stay. Other offices join it when they are next started."

@@ -51,6 +51,7 @@ from splitlap.storage.jobs import (
 from splitlap.storage.registry import Registry
 from splitlap.storage.rollout import read_rollout
 from splitlap.storage.roster import RosterView
+from splitlap.storage.sightings import may_be_a_clone
 from splitlap.wire.transfer import FILES_FOLDER
 
 STOP_POLL_SECONDS, STOP_WAIT_SECONDS = 0.2, 120
@@ -66,6 +67,14 @@ def confirm(folder: Path) -> None:
     if not is_run(folder):
         with open_cluster(folder) as cluster:
             cluster.require_confirmed()
+
+
+def confirm_if_in_doubt(folder: Path) -> None:
+    """For a command that may be given while the servers are down, but not on a clone."""
+    if not is_run(folder):
+        with open_cluster(folder) as cluster:
+            if may_be_a_clone(cluster.shared):
+                cluster.require_confirmed()
 
 
 def _order(cluster: Cluster, order: Order, registry: JobRegistry | None = None) -> Commit:

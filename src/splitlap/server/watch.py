@@ -41,6 +41,7 @@ from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import (
     RegistryCopy,
 )
+from splitlap.storage.sqlite import boot_id
 from splitlap.text import printable
 
 _log = logging.getLogger(__name__)
@@ -57,7 +58,7 @@ class NameTaken(RunError):
 
 def _place(folder: Path) -> str:
     """Names this server's folder and machine. The folder is locked, so the name is unique."""
-    boot = Path("/proc/sys/kernel/random/boot_id").read_text()[:8]
+    boot = boot_id()[:8]
     return printable(f"{folder.resolve()} on {socket.gethostname()} (boot {boot})")
 
 

@@ -17,9 +17,10 @@ from splitlap.protocol.status import Sighting
 from splitlap.storage.commit import ALIVE_LEASES
 from splitlap.storage.registry import Registry
 from splitlap.storage.roster import Member
+from splitlap.storage.sqlite import SqliteRegistry
 from splitlap.wire.credentials import INVITE_LIFETIME
 
-_FOLDER = "seen/"
+_FOLDER, _PLACE = "seen/", "place"
 OFFICE_SECONDS, OWN_SECONDS = 60, 10  # between writes that only say "still there"
 MOST_A_SECOND = 10  # of those, in the whole tier
 WRITERS = 4  # a write to etcd is mostly waiting
@@ -34,6 +35,19 @@ def read_sightings(registry: Registry) -> dict[str, Sighting]:
 
 def has_run(registry: Registry, server: str) -> bool:
     return registry.get(_FOLDER + server) is not None
+
+
+def note_place(registry: Registry) -> None:
+    """For a server that starts. Only SQLite can be copied with the operator's machine."""
+    if isinstance(registry, SqliteRegistry):
+        registry.put(_PLACE, registry.place.encode())
+
+
+def may_be_a_clone(registry: Registry) -> bool:
+    """Whether the last server started on another file than this one, or before this boot."""
+    if isinstance(registry, SqliteRegistry) and (entry := registry.get(_PLACE)):
+        return entry.value != registry.place.encode()
+    return False
 
 
 def live_clocks(registry: Registry) -> dict[str, float]:

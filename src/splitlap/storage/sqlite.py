@@ -52,6 +52,10 @@ LIVE = "now() - renewed < ttl"
 UNDER_PREFIX = "substr(key, 1, length(:prefix)) = :prefix"
 
 
+def boot_id() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+
+
 class SqliteRegistry:
     def __init__(self, path: str) -> None:
         if sqlite3.sqlite_version_info < (3, 35):  # which brought RETURNING
@@ -61,6 +65,15 @@ class SqliteRegistry:
             )
         self._entries = _Database(Path(path).absolute(), ENTRIES)
         self._leases = _Database(Path(f"{path}.leases").absolute(), LEASES)
+
+    @property
+    def place(self) -> str:
+        """Names this very file, until the machine restarts. A copy or a clone has another name."""
+        try:
+            status = self._entries.path.stat()
+        except OSError as error:
+            raise RegistryUnavailable(str(error)) from error
+        return f"{boot_id()} {status.st_dev} {status.st_ino}"
 
     def get(self, key: str) -> Entry | None:
         statement = "SELECT base64, revision FROM entries WHERE key = :key"
@@ -123,7 +136,7 @@ class _Database:
     """One SQLite file, reached through a keeper that starts on first use."""
 
     def __init__(self, path: Path, setup: str) -> None:
-        self._path, self._setup = path, setup
+        self.path, self._setup = path, setup
         self._inode, self._opens_at = 0, 0.0
         self.start_afresh()
         _databases.add(self)
@@ -139,23 +152,23 @@ class _Database:
             try:
                 self._require_same_file()
                 if keeper is None or keeper.process.poll() is not None:
-                    keeper = _Keeper(self._path, self._setup)
-                    self._inode = self._path.stat().st_ino
+                    keeper = _Keeper(self.path, self._setup)
+                    self._inode = self.path.stat().st_ino
                 answer = keeper.ask(msgspec.json.encode([statement, values]))
             except OSError as error:
-                raise RegistryUnavailable(f"{self._path}: {error}") from error
+                raise RegistryUnavailable(f"{self.path}: {error}") from error
             rows: list[Row] | str = msgspec.json.decode(answer, type=list[row] | str)  # type: ignore[valid-type]
             if isinstance(rows, str):
                 keeper.stop()  # the cause may be its own, such as a limit that it inherited
                 if "locked" in rows:
-                    _wake_keepers(self._path)
-                raise RegistryUnavailable(f"{self._path}: {rows}")
+                    _wake_keepers(self.path)
+                raise RegistryUnavailable(f"{self.path}: {rows}")
             self._keeper = keeper
         return rows
 
     def _require_same_file(self) -> None:
         """Refuses a file that has just been replaced: a keeper would go on with the removed one."""
-        if self._inode and (inode := self._path.stat().st_ino) != self._inode:
+        if self._inode and (inode := self.path.stat().st_ino) != self._inode:
             self._inode, self._opens_at = inode, time.monotonic() + SETTLE_SECONDS
         if time.monotonic() < self._opens_at:
             raise OSError("it has just been replaced")
