@@ -759,6 +759,28 @@ def test_a_recovery_restores_a_decline_while_the_servers_are_down(cluster):
     assert "firm" in read_declines(cluster.registry, JOB)
 
 
+@pytest.mark.parametrize("scoring", ["under way", "awaits offices"])
+def test_a_recovery_leaves_no_earlier_job_waiting_for_its_scores(cluster, scoring):
+    kept, stopped = write(S0, 1), Status(mode="async", ending="stopped", scoring=scoring)
+    verdict = Verdict(kept.reference, 0, 1, 1, is_doubted=True, is_unscored=True)
+    commit(cluster, kept, final=stopped, verdict=verdict)
+    snapshot = cluster.shared.scan("")
+    next_job(cluster, 2), look(S0), lose(cluster)
+    for key, entry in snapshot.items():
+        cluster.shared.put(key, entry.value)
+    recovered(S0)
+    assert cluster.commits()[0].is_doubted and not cluster.commits()[0].late_scoring
+    assert control.approve(Path("cluster"), 1) == 1
+
+
+def test_no_command_waits_for_ever_on_a_scoring_that_no_server_can_begin(cluster, monkeypatch):
+    monkeypatch.setattr("splitlap.operator.checkpoints.REGROUPING_SECONDS", 0)
+    commit(cluster, write(S0, 1), final=Status(mode="async", ending="stopped", scoring="under way"))
+    cluster.shared.hold("alive/s1", "it lacks the checkpoint", 20)
+    control.require_ended(Path("cluster"))
+    assert cluster.shared.holders("alive/")
+
+
 def test_a_running_server_learns_what_a_recovery_gives_back_to_an_earlier_job(cluster):
     commit(cluster, last := write(S1, 8), final=ENDED)
     look(S1)

@@ -222,7 +222,6 @@ def test_a_job_that_is_left_while_it_awaits_scorers_stays_withheld_and_promises_
     assert left.is_doubted and left.ending == "stopped" and "no `resume`" not in left.final.notice
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recovery keeps only the choice")
 def test_a_step_back_to_a_backups_scored_model_keeps_its_score():
     leader = leader_with(scored(History(), 0, 1, a=9), 2, "a")
     record, last = leader.measures.record, Kept(Reference(2, 1, "0" * 64), ())

@@ -23,6 +23,7 @@ from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.choice import Choice, pick
 from splitlap.protocol.lifecycle.state import listed
 from splitlap.protocol.removal import inherited, teachers
+from splitlap.protocol.status import Status
 from splitlap.server import peers
 from splitlap.storage import commit as keys
 from splitlap.storage.checkpoints import (
@@ -42,13 +43,14 @@ from splitlap.storage.jobs import (
 )
 from splitlap.storage.migration import read_record
 from splitlap.storage.registry import RegistryUnavailable
-from splitlap.text import counted
+from splitlap.text import counted, printable
 from splitlap.wire.channel import ChannelClosed
 
 if TYPE_CHECKING:
     from splitlap.storage.contents import Contents
 
 SCORES_POLL_SECONDS = 1
+REGROUPING_SECONDS = 300  # that servers may need to start, and to load a large model
 MOMENTS = OPTIMIZER_FILE, CLIENT_OPTIMIZER_FILE  # over half of a checkpoint's bytes
 RECITES = "This checkpoint, or its ancestor, recites the text of %s, which anyone can draw out."
 
@@ -76,11 +78,21 @@ def last_commit(folder: Path, job: int | None = None) -> Commit:
 
 
 def await_scores(folder: Path, job: int | None = None) -> bool:
-    """Waits while the offices score a job that has stopped. Tells whether it had to."""
+    """Waits while the offices score a job that has stopped. Tells whether it had to.
+
+    Servers that are up may be unable to begin, as when only those that are down have the model.
+    """
     if not _is_being_scored(folder, job):
         return False
     _log.warning("The offices are still scoring the stopped job. Waiting for that.")
+    at_work = time.monotonic()
     while _is_being_scored(folder, job):
+        if (status := _leaders_status(folder)) and status.servers:
+            at_work = time.monotonic()
+        elif time.monotonic() > at_work + REGROUPING_SECONDS:
+            why = printable(status.notice) if status else "Their logs say why."
+            _log.warning("The servers that are up cannot go on with the scoring. %s", why)
+            break
         time.sleep(SCORES_POLL_SECONDS)
     return True
 
@@ -93,6 +105,16 @@ def _is_being_scored(folder: Path, job: int | None) -> bool:
         is_current = cluster.commits()[-1].job == commit.job
         return is_current and bool(cluster.registry.holders(keys.ALIVE_LEASES))
     return False
+
+
+def _leaders_status(folder: Path) -> Status | None:
+    with open_cluster(folder) as cluster:
+        leader = cluster.registry.holders(keys.LEADER_LEASE).get(keys.LEADER_LEASE, "")
+        address = cluster.roster.read().servers.get(leader)
+    if address is None:
+        return None
+    asking = peers.ask(address, cluster.credentials, peers.AskStatus(), peers.SILENCE_SECONDS)
+    return answer.status if isinstance(answer := asyncio.run(asking), peers.TellStatus) else None
 
 
 def kept_checkpoints(folder: Path, job: int | None = None) -> list[int]:

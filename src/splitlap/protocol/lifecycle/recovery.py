@@ -288,7 +288,7 @@ def _other_jobs(
         kept = replace(kept, commit=replace(kept.commit, turn=turn))
         if kept.commit.final is None:  # it was current, in a history that ends here
             kept = replace(kept, commit=kept.commit.stopped(kept.job))
-        others.append(kept)
+        others.append(replace(kept, commit=kept.commit.without_late_scoring()))  # as `MoveOn` does
     not_given_up = (
         each
         for jobs in by_recency

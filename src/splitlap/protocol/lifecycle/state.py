@@ -385,7 +385,8 @@ class Commit(Struct, frozen=True, kw_only=True):
     def judged_by(self, records: Iterable["Commit"], goes_on: bool = False) -> "Commit":
         """Takes up what its job's records, the latest first, say of the checkpoints that are left.
 
-        A job that `goes_on` starts from its newest checkpoint, with the scores that are in that.
+        A job that `goes_on` starts from its newest checkpoint, with the scores that are in that,
+        or that a record had while that was its newest.
         """
         judged = [(each, each._verdict) for each in records if each._verdict]
         if not (judged and self.newest):
@@ -411,7 +412,9 @@ class Commit(Struct, frozen=True, kw_only=True):
                 break
         if goes_on or best is None:
             verdict = Verdict(self.newest, preferred, last, preferred, is_inherited=True)
-            verdict = replace(verdict, spared=tuple(sorted(judged[0][0].spared)))
+            own = (v.history for x, v in judged if x.newest == self.newest and v.start == last)
+            history = next(filter(None, own), None)
+            verdict = replace(verdict, history=history, spared=tuple(sorted(judged[0][0].spared)))
         else:
             spared = tuple(sorted({number for record, _ in judged for number in record.spared}))
             verdict = Verdict(self.newest, best, start, preferred, history, spared)
