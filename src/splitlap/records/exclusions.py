@@ -225,8 +225,8 @@ def _read_lines(path: Path) -> list[str]:
         text = path.read_text(encoding="utf-8-sig", errors="replace")
     except OSError as error:
         is_absent = isinstance(error, FileNotFoundError | NotADirectoryError)
-        is_shut = isinstance(error, PermissionError) and not os.access(path.parent, os.X_OK)
-        if is_shut or (is_absent and not host.is_link(path)):  # a shut folder gives no file
+        is_barred = isinstance(error, PermissionError) and not os.path.lexists(path)
+        if is_barred or (is_absent and not host.is_link(path)):  # a shut folder gives no file
             return []
         raise refusal(f" cannot be read: {error.strerror}. Mend it, or remove it.") from error
     if "\0" in text or "\ufffd" in text:

@@ -137,7 +137,11 @@ def is_stale_link(path: Path, data: Path) -> bool:
 
 def is_shut(folder: Path) -> bool:
     """Tells whether it is there, and this user may not read it."""
-    return os.path.isdir(folder) and not os.access(folder, os.R_OK | os.X_OK)
+    try:
+        os.scandir(folder).close()  # on Windows, `os.access` knows nothing of a folder's ACL
+    except OSError as error:
+        return isinstance(error, PermissionError) and os.path.isdir(folder)
+    return not os.access(folder, os.X_OK)
 
 
 def _is_bare(folder: Path) -> bool:

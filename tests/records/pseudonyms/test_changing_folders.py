@@ -141,8 +141,11 @@ def test_a_mount_that_is_empty_keeps_its_text(site, monkeypatch):
     assert site.taught(site.open(KEEP_NAMES, reread="changes")) == Counter(LOCAL + SHARED)
 
 
+@pytest.mark.parametrize("by", ["its mode", "an ACL of Windows"])
 @pytest.mark.parametrize("place", ["SEALED", "SEALED/2026"])
-def test_a_move_into_an_excluded_folder_that_cannot_be_listed_withdraws(site, monkeypatch, place):
+def test_a_move_into_an_excluded_folder_that_cannot_be_listed_withdraws(
+    site, monkeypatch, place, by
+):
     def scandir(path, real=os.scandir):
         if str(path).endswith("SEALED"):
             raise PermissionError
@@ -156,7 +159,8 @@ def test_a_move_into_an_excluded_folder_that_cannot_be_listed_withdraws(site, mo
     (site.data / place).mkdir(parents=True)
     monkeypatch.setattr(os, "scandir", scandir)
     monkeypatch.setattr(os, "stat", stat)
-    monkeypatch.setattr(os, "access", lambda path, *_: not str(path).endswith("SEALED"))
+    if by == "its mode":
+        monkeypatch.setattr(os, "access", lambda path, *_: not str(path).endswith("SEALED"))
     site.open(privacy := Privacy(keep_names=True, exclude=("SEALED",)))
     (site.data / "local/0.txt").rename(site.data / place / "0.txt")
     os.utime(site.data / place, (1, 1))  # the kernel's clock may not have moved
