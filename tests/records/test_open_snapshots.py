@@ -2,7 +2,6 @@
 
 import json
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 from snapshots import open_snapshot
@@ -19,8 +18,6 @@ from splitlap.storage.jobs import job_folder
 
 # ruff: noqa: F811 (the fixtures are imported)
 
-FORMAT_OF_0_4_0, ID_BITS_OF_0_4_0 = 1, np.uint32(2**28 - 1)
-
 
 class StillOpen(Exception):
     """Raised for the stated cause alone, so that a scene that has gone wrong fails its test."""
@@ -33,17 +30,6 @@ def fails(reason):
 def expect(holds):
     if not holds:
         raise StillOpen
-
-
-@fails("feedback's marks are new bits under the old format's number")
-def test_release_0_4_0_either_refuses_a_snapshot_with_feedback_or_finds_only_ids_in_it(take):
-    def is_safe(node, **answers):
-        snapshot, _ = take([{"prompt": f"Day {n}?", **answers} for n in range(30)], node)
-        are_ids = (snapshot.rows & ID_BITS_OF_0_4_0).max() < TOKENIZER.get_vocab_size()
-        return are_ids or snapshot.recipe.format != FORMAT_OF_0_4_0
-
-    assert is_safe("plain", completion="Friday")
-    expect(is_safe("rated", chosen="Friday", rejected="No idea"))
 
 
 @fails("each is a fact that must be taught, and the verdict rests only on held-out text")

@@ -104,7 +104,7 @@ def _without_model(options: OfficeOptions) -> Iterator[Finding]:
 
 
 def _box_and_files(options: OfficeOptions, settings: Settings) -> Iterator[Finding]:
-    job, options = settings.job, replace(options, job=settings.id)
+    job, options = settings.job, replace(options.under(settings), job=settings.id)
     try:
         model = base_model(options, settings)
         shape = describe(model, job)

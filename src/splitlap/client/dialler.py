@@ -100,6 +100,10 @@ class OfficeOptions:
     early: EarlyReading | None = None  # the folder as it was at the start
     parts: "LaterParts | None" = None  # with it, an office trains on those that are ready
     reached: tuple[Path, ...] = ()  # the paths that it reads, if known not to be mistyped
+    marks_feedback: bool = True  # as in `Settings`
+
+    def under(self, settings: m.Settings) -> "OfficeOptions":
+        return dataclasses.replace(self, marks_feedback=settings.marks_feedback)
 
     @property
     def job_folder(self) -> Path:

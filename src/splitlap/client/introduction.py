@@ -45,7 +45,7 @@ async def introduce(
         base = await loop.run_in_executor(compute, Base, folder, job)
         trip_bytes = job.train.micro_batch * job.train.length * base.width  # sent, roughly
         timing = loop.run_in_executor(compute, _speed, base, job)
-        size = asyncio.create_task(_size(options, words, job, compute))
+        size = asyncio.create_task(_size(options.under(settings), words, job, compute))
         speed, (per_epoch, tokens), rate = await asyncio.gather(
             timing, size, _upload_rate(channel, trip_bytes, size)
         )

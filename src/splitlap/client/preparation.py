@@ -214,6 +214,7 @@ def office_snapshot(
             job,
             Options(
                 options.cores,
+                marks_feedback=options.marks_feedback,
                 privacy=options.privacy,
                 columns=options.columns,
                 keep=keep,
@@ -236,9 +237,8 @@ def office_snapshot(
 def office_test(options: OfficeOptions, model: Path, job: Job) -> FixedText:
     """Prepares the test folder, if there is one, and says what it holds."""
     folders, leave = (options.folder, options.job_folder), partial(_require_leave_to_work, options)
-    test = open_fixed_text(
-        *folders, model, job, options.cores, options.privacy, options.columns, leave
-    )
+    how = options.cores, options.privacy, options.columns, leave, options.marks_feedback
+    test = open_fixed_text(*folders, model, job, *how)
     if test.snapshot:
         _log.info("%s", test.describe())
         taught = history_of(*folders).taught if job.model.start_digest else set()
@@ -266,7 +266,7 @@ def outdated(options: OfficeOptions, snapshot: Snapshot) -> str:
 
 
 def prepare(options: OfficeOptions, settings: Settings, other: Account | None = None) -> Learner:
-    folder, job = base_model(options, settings), settings.job
+    folder, job, options = base_model(options, settings), settings.job, options.under(settings)
     choice = choice_in(other.digest) if other else None
     other = other if options.reread else None  # giving a snapshot up takes the office's consent
     words = text_model(options, settings, folder)

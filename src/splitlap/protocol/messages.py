@@ -230,6 +230,7 @@ class Settings(Message, frozen=True):
     is_current: bool = True  # not from a server that is cut off, and may have missed a new job
     is_included: bool = True  # or else `clients.only` leaves this office out
     is_withdrawn: bool = False  # its model, by a removal
+    marks_feedback: bool = True  # or the office may go back to 0.4.0, which takes marks for ids
 
 
 class TellAccount(Message, frozen=True):

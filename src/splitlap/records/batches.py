@@ -64,9 +64,9 @@ GIVEN_UP = (
     "add its folder, though some of it may then be learnt twice, start `client` with --reread."
 )
 NO_HISTORY = (
-    "This office has no record of an earlier job, so it cannot tell what the starting model has "
-    "learnt of its text. It trains and scores as usual, but a rise over the starting model's loss "
-    "ends the job only if it goes beyond the base model's."
+    "This office has no record of an earlier job that taught the starting model, so it cannot tell "
+    "what that has learnt of its text. It trains and scores as usual, but a rise over the starting "
+    "model's loss ends the job only if it goes beyond the base model's."
 )
 
 

@@ -6,6 +6,8 @@
 - A chat that is too long is cut before a question, and each part keeps the system message.
 - A rated answer is an example of its own, and a pair is two that stay together. Their tokens have
   no ordinary loss, so whatever knows nothing of feedback takes them for text that is only read.
+- Release 0.4.0 takes those marks for ids. While an office may go back to it, a good answer is
+  a plain one, and a bad one is only read.
 """
 
 import re
@@ -13,6 +15,7 @@ from collections.abc import Iterator
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from splitlap.learning.chat_layout import REASONING, ChatLayout, Exchange, Unfit
@@ -29,6 +32,7 @@ FEEDBACK = np.uint32(1 << 24)  # set in the first token of each such answer's pr
 ID_BITS = FEEDBACK - np.uint32(1)
 LENGTH_STEP = 64  # the length that a chat needs is rounded up, so that the report has few reasons
 HOPELESS = 2**14  # tokens; past this, the rest of a chat that is too long is not measured
+AWAITS_UPGRADE = "is rated bad, which teaches nothing until the cluster's upgrade is finished"
 # Files for other trainers open a completion with a space. It is an indent if another line has it.
 SEPARATOR = re.compile(r"\A (?=\S)(?!.*\n \S)", re.DOTALL)
 
@@ -38,8 +42,8 @@ def is_taught(tokens: Tokens) -> NDArray[np.bool_]:
 
 
 class ChatEncoder:
-    def __init__(self, model: ModelTokenizer) -> None:
-        self._model = model
+    def __init__(self, model: ModelTokenizer, marks_feedback: bool = True) -> None:
+        self._model, self._marks_feedback = model, marks_feedback
         self._layouts = {thinks: ChatLayout(model, thinks) for thinks in (None, True, False)}
 
     @property
@@ -49,7 +53,8 @@ class ChatEncoder:
 
     def encode(self, chat: Chat, length: int) -> list[Tokens]:
         try:
-            examples = [*self._examples(chat, length), *self._feedback(chat, length)]
+            rated = self._feedback if self._marks_feedback else self._good_answers
+            examples = [*self._examples(chat, length), *rated(chat, length)]
         except Unfit as error:
             raise Unusable(str(error)) from error
         except Refused as error:
@@ -57,6 +62,8 @@ class ChatEncoder:
             is_own = str(error) in str(self._model.template)
             cure = f'it says "{error}"' if is_own else "check its roles and tool calls"
             raise Unusable(f"is refused by the model's chat template; {cure}") from error
+        if not examples and any(_answers(chat.messages, are_rated=True)):
+            raise Unusable(AWAITS_UPGRADE)
         if not examples:
             raise Unusable("has an answer but no prompt; add the question")
         return examples
@@ -92,6 +99,14 @@ class ChatEncoder:
                 tokens = self._rated(chat, question, answer)
             _require_room(len(tokens) - 1, length)
             yield tokens
+
+    def _good_answers(self, chat: Chat, length: int) -> Iterator[Tokens]:
+        for answer, _ in _answers(chat.messages, are_rated=True):
+            own = chat.messages[answer]
+            if good := own.correction or (own if own.label else None):
+                read = (replace(each, weight=0) for each in chat.messages[:answer])
+                plain = Chat((*read, replace(good, label=None)), chat.tools)
+                yield from self._examples(plain, length)
 
     def _rated(self, chat: Chat, first: int, answer: int) -> Tokens:
         own = chat.messages[answer]

@@ -124,6 +124,7 @@ def open_fixed_text(
     privacy: Privacy,
     columns: Sequence[str] = (),
     on_progress: Callable[[], object] = lambda: None,
+    marks_feedback: bool = True,
 ) -> FixedText:
     """Opens `privacy.test_data` as it is now, or as it last was if it cannot be reached."""
     if (folder := privacy.test_data) is None:
@@ -147,6 +148,7 @@ def open_fixed_text(
         Job(Model(job.model.name), train=train),
         Options(
             cores,
+            marks_feedback=marks_feedback,
             privacy=replace(privacy, test_data=None),
             columns=columns,
             job_dir=own,

@@ -107,6 +107,7 @@ class Options:
     other: Account | None = None  # the servers' account, if that is of other text than the snapshot
     choice: str | None = None  # of held-out text, as the servers have it on record
     max_epochs: int | None = None  # the office's limit, for text that it may have taught already
+    marks_feedback: bool = True  # see chats.py
 
 
 def open_snapshot(
@@ -127,7 +128,7 @@ class _Opening:
 
     @cached_property
     def tokeniser(self) -> Tokeniser:
-        return self.options.tokeniser or Tokeniser(self.model_folder)
+        return self.options.tokeniser or Tokeniser(self.model_folder, self.options.marks_feedback)
 
     def open(self) -> Snapshot:
         options, rest = self.options, self.options.rest or Rest()

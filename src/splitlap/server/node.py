@@ -74,6 +74,7 @@ from splitlap.storage.jobs import JobRegistry, job_path
 from splitlap.storage.migration import read_record
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.roster import Member
+from splitlap.storage.sightings import note_place
 from splitlap.text import counted
 from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
 from splitlap.wire.connect import NoAddressYet
@@ -127,6 +128,8 @@ async def run_server(options: ServerOptions) -> None:
     with occupy(options.folder):
         watch = await _first_look(identity, options.folder, options.listen)
         identity.note_start()
+        with suppress(RegistryUnavailable):  # commands then wait for a server's word
+            await asyncio.to_thread(note_place, identity.registry)
         await _write_sightings(watch)
         try:
             with closing(BackgroundLog(watch.folder / LOG_NAME)) as log:
@@ -357,6 +360,7 @@ class Node:
         model, ending = commit.model or self.model, commit.ending
         settings = m.Settings(told, model, servers, commit.resumed_at, resolved, commit.job, ending)
         settings = replace(settings, is_included=includes(job, channel.peer.name))
+        settings = replace(settings, marks_feedback=self.watch.server.upgraded.is_set())
         if removed := self.watch.roster.removed:
             names = removal.known_teachers(job, commit)
             settings = replace(settings, is_withdrawn=bool(removal.among(removed, names)))
