@@ -237,8 +237,8 @@ def office_snapshot(
 def office_test(options: OfficeOptions, model: Path, job: Job) -> FixedText:
     """Prepares the test folder, if there is one, and says what it holds."""
     folders, leave = (options.folder, options.job_folder), partial(_require_leave_to_work, options)
-    how = options.cores, options.privacy, options.columns, leave, options.marks_feedback
-    test = open_fixed_text(*folders, model, job, *how)
+    given = *folders, model, job, options.cores, options.privacy, options.columns, leave
+    test = open_fixed_text(*given, options.marks_feedback)
     if test.snapshot:
         _log.info("%s", test.describe())
         taught = history_of(*folders).taught if job.model.start_digest else set()
