@@ -773,6 +773,23 @@ def test_a_recovery_leaves_no_earlier_job_waiting_for_its_scores(cluster, scorin
     assert control.approve(Path("cluster"), 1) == 1
 
 
+@pytest.mark.parametrize("was_resumed", [False, True])
+def test_a_generation_for_late_scores_is_not_taken_for_a_resume(cluster, was_resumed, monkeypatch):
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
+    kept, stopped = write(S0, 1), Status(mode="async", ending="stopped")
+    verdict = Verdict(kept.reference, 0, 1, 1, is_doubted=True, is_unscored=True)
+    control.request_stop(Path("cluster"))
+    commit(cluster, kept, final=stopped, verdict=verdict), look(S0)
+    shutil.copytree(S0, "earlier")
+    if was_resumed:
+        control.resume(Path("cluster"), lambda job: job)
+    final = None if was_resumed else replace(stopped, scoring="awaits offices")
+    commit(cluster, kept, final=final, verdict=verdict, generation=2), look(S0), lose(cluster)
+    start_and_wait(S0)
+    after = recover(Cluster.open(Path("cluster")), [Path("earlier")])
+    assert after.is_stopped == after.lacks_scores == (not was_resumed)
+
+
 def test_no_command_waits_for_ever_on_a_scoring_that_no_server_can_begin(cluster, monkeypatch):
     monkeypatch.setattr("splitlap.operator.checkpoints.REGROUPING_SECONDS", 0)
     commit(cluster, write(S0, 1), final=Status(mode="async", ending="stopped", scoring="under way"))

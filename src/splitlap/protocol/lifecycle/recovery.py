@@ -193,7 +193,9 @@ def _reopened(
     since = [each for each in ahead if each.position.endings > known.endings]
     has_ended_since = bool(since)
     obeyed = (since[-1] if since else known).orders  # by the last ending
-    has_gone_on = not since and any(x[1:] > known.position[1:] for x in positions)
+    may_be_scored = bool(known.late_scoring) or known.lacks_scores  # in generations of its own
+    is_further = any(x[1:] > known.position[1:] for x in positions)
+    has_gone_on = is_further and not (since or may_be_scored)
     is_resumed = has_gone_on or based.orders.resume > obeyed.resume
     if is_resumed:
         based = based.resumed(now)  # nothing else takes a job past its ending
