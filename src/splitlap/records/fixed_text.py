@@ -74,7 +74,8 @@ class FixedText:
         if snapshot:  # it is scored whole, so what it holds out is no news
             report = snapshot.report
             report.held_families = report.main_family = []
-            report.vouched, report.lone, report.altered = {}, {}, {}  # nor is any of it taught
+            report.vouched, report.lone = {}, {}  # nor is any of it taught
+            report.shared, report.altered = {}, {}
         self._plain = snapshot.held_out + snapshot.per_epoch if snapshot else 0
         self.batches = self._plain + (snapshot.held_out_feedback if snapshot else 0)
         self.has_feedback = bool(snapshot and snapshot.has_feedback)
@@ -123,6 +124,7 @@ def open_fixed_text(
     privacy: Privacy,
     columns: Sequence[str] = (),
     on_progress: Callable[[], object] = lambda: None,
+    marks_feedback: bool = True,
 ) -> FixedText:
     """Opens `privacy.test_data` as it is now, or as it last was if it cannot be reached."""
     if (folder := privacy.test_data) is None:
@@ -146,6 +148,7 @@ def open_fixed_text(
         Job(Model(job.model.name), train=train),
         Options(
             cores,
+            marks_feedback=marks_feedback,
             privacy=replace(privacy, test_data=None),
             columns=columns,
             job_dir=own,

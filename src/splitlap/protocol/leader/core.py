@@ -76,6 +76,7 @@ class Leader(Core):
         salvage: Record | None = None,
         is_planned: bool = False,
         current: bool = True,
+        fills_sums: bool = True,
     ) -> None:
         """Leads one generation from a checkpoint's record, or from a `salvage` of later work.
 
@@ -97,6 +98,7 @@ class Leader(Core):
         self._gather_seconds = max(left, self._patience) if resumed else self._patience
         book, self._upgraded = record.history.rounds, upgraded
         self.is_current = current  # see `Rollout.is_current`
+        self.fills_sums = fills_sums  # so that no checkpoint holds one
         self.directory = Directory(self, generation, start.accounts, model, job.train.epochs, book)
         max_lag = 0 if book.pupils else job.train.lag_bound
         self.batching = Batching(servers, max_lag, is_round=bool(book.pupils))
@@ -128,6 +130,7 @@ class Leader(Core):
         self._requests: set[Request] = set()
         self._asked_at = inf  # since when one has been in force
         self._late_scoring: LateScoring | None = None  # if the job has stopped already
+        self._resume = 0  # the serial of the last one
         self.puts_off_regrouping = False  # while its checkpoint could not be saved
         self._has_deadline = False  # for a regrouping, since a member must go
         self.holds_sum = holds_sum  # the last checkpoint has gradients for a last merge to step
@@ -329,6 +332,12 @@ class Leader(Core):
             self._patience = LAST_RETURN_SECONDS
         self.evaluator.open_list()
         self.request("stopped")
+
+    def note_resume(self, serial: int) -> None:
+        """Each ends the stop before it, though another may have followed since the last look."""
+        if serial > self._resume:
+            self._resume = serial
+            self.lift_stop()
 
     def lift_stop(self) -> None:
         if self._late_scoring:  # the next generation trains on, as after any stop
@@ -551,7 +560,8 @@ class Leader(Core):
             self._all_saved_at = self.now
         situation = self._situation(ending, admitting, is_asked=request is not None)
         self._do(decide(situation), situation, ending)
-        if ending == "stopped" and situation.is_at_rest and not self.finished:
+        is_stopping = request == "stopped" and ending != "diverged"  # though the job may be over
+        if is_stopping and situation.is_at_rest and not self.finished:
             self._halt_if_overdue()
 
     def _halt_if_overdue(self) -> None:
@@ -861,7 +871,7 @@ class Leader(Core):
             dict(self.measures.crew.turns.by_office),
             is_salvage=is_salvage,
             is_last=is_last,
-            steps_held_sum=self.holds_sum and (is_last or self._saves_no_sum),
+            steps_held_sum=self.holds_sum and (is_last or self.fills_sums),
         )
         self._next_checkpoint, self._all_saved_at = self._next_checkpoint + 1, self.now
         self._work_at_barrier = self._folded_at_barrier = 0
@@ -890,7 +900,7 @@ class Leader(Core):
             merge_pace=crew.merge_pace(self._whole_batch, self.progress),
             pupils=crew.pupils,
             versions_to_come=self._versions_to_come(),
-            steps_all=self._saves_no_sum and merge and is_for_saving,
+            steps_all=self.fills_sums and merge and is_for_saving,
         )
         if merge:
             is_idle = self.batching.is_idle(self.plan.admitting)
@@ -905,10 +915,6 @@ class Leader(Core):
             return 0
         versions = min(self.version, self.measures.trained / self._whole_batch)  # with no round's
         return int(versions * (1 - self.progress) / self.progress)
-
-    @property
-    def _saves_no_sum(self) -> bool:
-        return self.is_current and self.job.fills_thin_sums
 
     def _is_last_merge(self) -> bool:
         """Tells whether the job has had all the text that it will get."""
