@@ -4,7 +4,7 @@
 
 **Cause.** A closed file stood for a replaced one only by its old size and time, or by its format, which a new ending hides. And a replacement that could not be read was to be judged later, but nothing looked again.
 
-**Fix.** A closed file of no format counts if its name has the other's stem or ending. The watch asks before each trip whether such a locked file can now be read.
+**Fix.** A closed file of no format counts if its name has the other's stem or ending. The watch asks before each trip whether such a locked file can now be read, and no other withdrawal settles the arrival meanwhile.
 
 **Tests.** In `test_exclusions.py`: `test_a_running_office_sees_a_move_though_a_larger_file_takes_its_place` and `test_a_move_is_judged_once_the_file_in_its_place_can_be_read`.
 

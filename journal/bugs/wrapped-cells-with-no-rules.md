@@ -10,6 +10,16 @@ On the 28 forms and seven more, printed with no rules, misses fell from 6 to 1 a
 
 **Tests.** In `test_cells.py`: `test_a_wrapped_cell_with_no_rules_is_whole_under_its_heading` and `test_no_piece_stays_of_what_is_too_wide_for_a_cell_with_no_rules`.
 
-**Still open.** A table that is drawn line by line, or has two columns. The miss that is left has seven labels in one cell, beside values that wrap.
+**Left open at first.** A table that is drawn line by line, or has two columns. The miss that is left has seven labels in one cell, beside values that wrap.
 
 **Cost.** Such a table is read otherwise than by 0.5.0, so a reread teaches its rows as corrected.
+
+## Two columns, and line by line
+
+**Found by** fifteen small tables that were written for it, of which seven left a piece of a birth or a number real, and by an independent test's table whose cells stand in the middle of their rows.
+
+**Fix.** A broken date or number, such as "17 September" over "1911" or "512-44-" over "9087", is proof enough of a table of two columns. In one that is drawn line by line, it joins its line to the row above, whose words then get the order of cell after cell. A cell may also begin above or below its neighbour. None of the sixteen leaks now, and the 28 forms have no miss and five harmed values, as before.
+
+**Tests.** In `test_pdf.py`: `test_a_broken_value_is_whole_however_its_table_is_drawn`, `test_the_figures_of_two_rows_are_no_broken_value` and `test_cells_may_stand_in_the_middle_of_their_row`.
+
+**No cure.** "7302661" over "845" in a table that is drawn line by line is also two rows' values. Joining those would misread ledgers.

@@ -492,3 +492,9 @@ def test_cells_may_stand_in_the_middle_of_their_row():
         page += words(line, 150, 686 - 14 * at)
     read = read_back("a.pdf", pdf(page + words(b"10/03/1910", 350, 672)))[0]
     assert read.endswith("\nEldest\tLives with her aunt in the term, and at weekends\t10/03/1910")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each piece could be a row's own")
+def test_a_number_that_is_cut_between_figures_is_whole_in_a_table_drawn_by_line():
+    lines = ["Bank|Account|Fee", "First|7302661/845|50"]
+    assert read_back("a.pdf", printed(lines, by_line=True))[0].count("\n") == 1
