@@ -16,7 +16,8 @@ Each was timed against release 0.5.0 (daea5802), alternately, three times each, 
 | The cores waited for their host, s | 2 | 1 | 2 | 1 | 2 | 48 |
 
 - **The pace has not risen:** a median of 0.743 against 0.768, and the host took time from the last run. [The kernels' changes](calm-pass.md) do not reach this job. With AVX2 and rank 16, a layer's projections took 492 ms against 495.
-- **The whole run is 50 s longer,** with 800 more seconds of processor time. Its start and its slice are no longer, so that is in its ending. It was not traced. With a small model, one server and four offices, one run each, f428f77c's ending took 20 s and 0.5.0's took 45. So it needs the real size to show, or a later commit has removed it.
+- **The whole run is 50 s longer,** with 800 more seconds of processor time. Its start and its slice are no longer, so that is in its ending. With a tiny model and eight offices, one run each, an office's last score took 14 held-out passes where 0.5.0's took 6: it now judges twelve micro-batches of its chats, vouched for or not.
+  For the corner's 18 offices that is 144 more passes, or about 50 s by its pace. So it is the price of counting every chat, and no wait. That release's second round was longer (24 passes to 4), which is why a small job can end sooner now.
 
 ## The guards
 

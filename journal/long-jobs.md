@@ -26,7 +26,7 @@ A batch of 16,384 tokens.
 With 512 tokens a sequence and 8,192 rows, the release gained 0.631. At twice its rate, damping as for 4,096, 1,024 and 256 tokens gave 0.681, 0.678 and 0.665. None at all gave 0.659 at its own rate.
 Less damping of the shared block changed nothing (0.680 against 0.678). So 4,096 is near the top, and the safer side of it.
 
-The rate now grows with the fourth root of the batch above 4,096 tokens. No derived job under a million tokens has such a batch, so those are exactly as they were.
+The rate now grows with the fourth root of the batch above 4,096 tokens. No derived job under a million tokens has such a batch, so those are exactly as they were. [It now only makes up for a job's length](bugs/large-batch-doubled-a-short-jobs-rate.md).
 
 ## 30M tokens
 

@@ -64,7 +64,7 @@ Each change's gain by itself is in its own entry, from smaller runs: [phases](ph
 
 The target of 2 s is **missed.** A step waits for one pass on the slowest of sixteen servers. Lessons have since become half as long, and slow servers lend their passes, but neither has run at this size.
 
-That run had a rate of 2e-4. A first one, of 13b50f33 at the 3e-3 that so short a job derives, ended as diverged after ten steps, with a loss of 3.91 from 3.17. Its weights were random and its batch was forced. The cause is not traced, and the long job learnt in all three runs.
+That run had a rate of 2e-4. A first one, of 13b50f33 at the 3e-3 that so short a job derives, ended as diverged after ten steps, with a loss of 3.91 from 3.17. Its weights were random and its batch was forced. [That batch had doubled its rate](bugs/large-batch-doubled-a-short-jobs-rate.md), and the long job learnt in all three runs.
 
 ## 400 offices' answers
 

@@ -32,10 +32,11 @@ LONGEST_OUTAGE_SECONDS = 360  # that a server stays in its generation without th
 
 
 def _is_draining(leader: Leader) -> bool:
-    """The last evaluation stops no training."""
+    """The last evaluation stops no training, nor does a finished job that is resumed for it."""
     measures = leader.measures
     awaits_scores = leader.evaluator.scoring or measures.owing_scores or measures.owing_rounds
-    is_last_evaluation = measures.ending() and awaits_scores
+    gathers = leader._is_resumed and not leader._has_results and leader._awaits_offices()
+    is_last_evaluation = measures.ending() and (awaits_scores or gathers)
     return not (leader.plan.admitting or measures.started_at is None or is_last_evaluation)
 
 

@@ -160,6 +160,16 @@ def test_beyond_the_ranks_that_are_derived_the_rate_falls_with_the_root_of_the_r
     assert [first / rate for rate in rates] == pytest.approx([1, 2, 4], rel=0.05)
 
 
+def test_a_large_batch_raises_only_the_rate_of_a_long_job():
+    """At twice its usual rate, phi-1_5 of rank 128 lost 0.9 nats in two steps."""
+
+    def rate(batch, versions):
+        return resolved("model.lora_rank=128", f"train.batch={batch}", trips=batch * versions).rate
+
+    assert rate(128, 28) == rate(8, 28) == 1.5e-3
+    assert rate(8, 3000) < rate(128, 3000) < 1.5e-3
+
+
 def test_slower_links_merge_less_often():
     slow, quick = (resolved(shape=PYTHIA, offices=32, trips=4e3, mbps=x) for x in (0.5, 35))
     assert slow.train.merge_every > quick.train.merge_every == 1

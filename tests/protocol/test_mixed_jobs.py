@@ -37,5 +37,6 @@ def test_a_batch_that_shrinks_after_an_overfull_version_still_gets_its_slots(bef
     assert batching.grant(batch, (), {"server": 1}) == {"server": batch}
 
 
-def test_a_stop_may_wait_for_its_scorers_after_a_long_drain():
-    assert simulate_mixed(176).status.ending
+@pytest.mark.parametrize("seed", [176, 510])
+def test_no_wait_for_absent_offices_is_taken_for_a_drain(seed):
+    assert simulate_mixed(seed).status.ending

@@ -271,7 +271,8 @@ def _rate_when_fresh(job: Job, facts: Facts) -> float:
         return job.rate
     longer = max(1, _versions(job, facts) / RATE_VERSIONS)
     batch_noise = noise((job.train.batch or 1) * trip_tokens(job))
-    return float(RATE * _calm(job) / longer ** (1 / 3) / _reach(job, facts) / batch_noise)
+    share = min(1, _calm(job) / longer ** (1 / 3))  # no batch calms the first steps' overshoot
+    return float(RATE * share / _reach(job, facts) / batch_noise)
 
 
 def _reach(job: Job, facts: Facts) -> float:
