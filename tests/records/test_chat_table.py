@@ -16,6 +16,7 @@ from splitlap.client.scoring import Scoring
 from splitlap.job import Job, Model, Train
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.builtin import write_builtin_model
+from splitlap.learning.head import Head
 from splitlap.protocol import messages as m
 from splitlap.protocol.answers import Count
 from splitlap.protocol.client import Recall
@@ -176,24 +177,25 @@ def test_no_more_is_asked_where_most_of_the_sample_is_wrong(tmp_path):
     assert [sent for _, sent in pieces(text, range(1500))] == [SAMPLED_BATCHES]
 
 
-def test_a_learner_goes_on_with_its_check_only_on_the_same_weights(tmp_path):
-    text, _ = office(tmp_path, [*map(str, range(30))])
+def test_a_learner_goes_on_with_its_check_only_on_the_same_weights(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitlap.client.scoring.CHECKED_BATCHES", SAMPLED_BATCHES)
+    monkeypatch.setattr(Head, "ranks_first", lambda _, __, labels: labels >= 0)
+    text, _ = office(tmp_path, [*map(str, range(90))])
     job = Job(Model(str(tmp_path / "model")), train=Train(sequence_length=512, prose_length=128))
     learner = Learner(job, ClientBlock(tmp_path / "model", job), text)
     block = learner.codec.encode_block(learner.shared)
 
-    def sent(merges):
-        order = m.Evaluate((1, merges), block, with_answers=True, is_check=True)
-        answer, count = learner.carry_out(order), 0
+    def checked(merges):
+        order = m.Evaluate((1, merges), block, with_answers=True, is_check=True, may_go_on=True)
+        answer = learner.carry_out(order)
         while isinstance(answer, m.HeldOutActivation):
             (output,) = codec.encode(2, codec.decode(1, [answer.payload]))
-            answer, count = learner.carry_out(m.HeldOutOutput(output)), count + 1
-        assert answer.marks.census.wrong == 30
-        return count
+            answer = learner.carry_out(m.HeldOutOutput(output))
+        return answer.marks.census.right
 
     codec = held_out_codec(job, learner.block.width)
-    first, again, later = map(sent, (1, 1, 2))
-    assert first == later > again == 0
+    first, again, later = map(checked, (1, 1, 2))
+    assert 0 < first == later < again
 
 
 def test_a_check_of_letters_ends_early_and_has_asked_the_facts_among_them(tmp_path):

@@ -123,6 +123,9 @@ class Scoring:
         self.batches = (x for x in every if not order.is_check or x[1].opens.any())
 
     def goes_on(self, order: m.Evaluate, snapshot: Snapshot, texts: m.Texts, rates: bool) -> bool:
+        census = self.result and self.result.marks.census
+        if order.is_check and census and census.has_more:  # a like order is for its next piece
+            return False
         is_same_text = snapshot is self._snapshot and texts == self._texts
         return order.goes_on_from(self.order) and is_same_text and rates == self.rates
 
