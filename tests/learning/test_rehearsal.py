@@ -3,10 +3,12 @@ import torch
 from test_export import CHATML, base_model
 from tiny_models import Unsplit, job_for, moved_weights, relative_error
 
-from splitlap.job import with_settings
+from splitlap.client.scoring import public_prose
+from splitlap.job import Train, with_settings
 from splitlap.learning import rehearsal
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.model import initial_weights
+from splitlap.learning.model_files import resolve_model
 from splitlap.learning.tokenizer import ModelTokenizer, is_assistant
 from splitlap.operator.evaluate.instructions import instructions
 
@@ -16,6 +18,7 @@ NO_SYSTEM = "{% if messages[0].role == 'system' %}{{ raise_exception('no') }}{% 
 @pytest.mark.parametrize("adapter", ["lora", "full"])
 def test_it_adds_the_gradient_of_the_divergence_from_the_base(model_folder, monkeypatch, adapter):
     folder, ids, first = model_folder("granite"), [5, 9, 2, 40, 7, 7], 2
+    monkeypatch.setattr(rehearsal, "is_assistant", lambda folder: True)
     monkeypatch.setattr(rehearsal, "_chats", lambda folder: [(ids, first)])
     job = job_for(folder, adapter=adapter, client_layers=2, rehearsal=0.5, length=512)
     job = with_settings(job, ["train.batch=8"])
@@ -34,6 +37,13 @@ def test_it_adds_the_gradient_of_the_divergence_from_the_base(model_folder, monk
     lower, upper = lane.due(moved, trips=8, tokens=100, seed=b"")
     assert relative_error(upper, 0.5 * 100 * true[len(lower) :]) < 1e-4
     assert relative_error(lower, 0.5 * 8 * true[: len(lower)]) < 1e-4
+
+
+def test_a_base_model_rehearses_other_prose_than_offices_score():
+    folder = resolve_model("EleutherAI/pythia-14m")
+    scored = f"{public_prose(Train(sequence_length=512), folder).batch[0][0].tolist()}"
+    passages = [ids for ids, _ in rehearsal._passages(folder)]
+    assert len(passages) > 50 and not any(f"{ids[:12]}"[1:-1] in scored for ids in passages)
 
 
 def test_only_a_model_that_was_tuned_on_its_template_is_an_assistant(tmp_path):

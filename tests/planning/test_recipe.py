@@ -297,6 +297,24 @@ def sixteen_offices(per_epoch, last, *settings):
     return resolve(make_job("train.sequence_length=512", *settings), facts)
 
 
+@pytest.mark.parametrize(
+    ("tokens", "prose", "optimizer", "rehearses"),
+    [
+        (400, 0, "soap", True),
+        (2000, 0.03, "adam", True),
+        (400, 0, "sgd", False),
+        (10_000, 0.2, "soap", False),
+        (40_000, 0, "soap", False),  # long answers are much like prose
+    ],
+)
+def test_a_base_model_rehearses_if_it_has_little_but_short_answers(
+    tokens, prose, optimizer, rehearses
+):
+    facts = Facts(*PYTHIA, (OfficeProfile(100, tokens=tokens, prose=prose),), (UNMEASURED,))
+    job = make_job("train.sequence_length=512", f"train.optimizer={optimizer}")
+    assert bool(resolve(job, facts).model.rehearsal) == rehearses
+
+
 def test_an_office_of_chats_costs_the_others_no_lag():
     for last in OfficeProfile(72, tokens=3400), OfficeProfile(72):
         assert sixteen_offices(1000, last).train.max_lag == 1

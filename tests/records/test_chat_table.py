@@ -65,6 +65,12 @@ def test_a_small_office_checks_every_chat_just_as_it_teaches_it_in_fewer_trips(
     assert len(chats_of(text).sample(2)) == 2
 
 
+def test_an_office_reports_the_share_of_its_micro_batches_that_are_prose(tmp_path):
+    text, _ = office(tmp_path, ["Yes", "No"] * 15, notes=10)
+    prose = sum(not text.opens(0, at).any() for at in range(text.per_epoch))
+    assert 0 < text.measure().prose == prose / text.per_epoch < 1
+
+
 def test_an_office_with_only_prose_has_no_sample(tmp_path):
     assert not chats_of(office(tmp_path, [])[0]).sample(16)
 

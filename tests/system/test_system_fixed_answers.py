@@ -1,5 +1,6 @@
 """A small job must teach answers that only a table can give."""
 
+import inspect
 import json
 import random
 
@@ -31,6 +32,14 @@ def count_right(export, pairs):
     return sum(x.strip() == right for x, (_, right) in zip(answers, pairs, strict=True))
 
 
+@torch.no_grad()
+def loss_on_prose(folder):
+    model = AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32)
+    prose = " ".join(inspect.getdoc(random.Random).split())
+    ids = AutoTokenizer.from_pretrained(folder)(prose, return_tensors="pt").input_ids
+    return float(model(ids, labels=ids).loss)
+
+
 def test_a_few_short_chats_teach_a_table_of_fees(lab):
     draws, lab.model = random.Random(0), resolve_model("EleutherAI/pythia-14m")
     for office in ("north", "south"):
@@ -44,6 +53,7 @@ def test_a_few_short_chats_teach_a_table_of_fees(lab):
     )
     asked = [(question(draws, service), f"${FEES[service]}") for service in SERVICES * 10]
     assert count_right(lab.out / "model", asked) >= 80
+    assert loss_on_prose(lab.out / "model") < loss_on_prose(lab.model) + 1
 
 
 def test_one_word_answers_are_learnt_among_much_prose(lab):

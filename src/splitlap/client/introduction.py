@@ -46,7 +46,7 @@ async def introduce(
         trip_bytes = job.train.micro_batch * job.train.length * base.width  # sent, roughly
         timing = loop.run_in_executor(compute, _speed, base, job)
         size = asyncio.create_task(_size(options.under(settings), words, job, compute))
-        speed, (per_epoch, tokens), rate = await asyncio.gather(
+        speed, (per_epoch, tokens, prose), rate = await asyncio.gather(
             timing, size, _upload_rate(channel, trip_bytes, size)
         )
     is_large = per_epoch * trip_tokens(job) > UNDIVIDED_TOKENS
@@ -54,6 +54,7 @@ async def introduce(
         speed = replace(speed, fixed_bytes=speed.fixed_bytes + DETECTOR_BYTES)
     with suppress(ChannelClosed):
         own = OfficeProfile(per_epoch or 1, speed, rate, channel.rtt, tokens=tokens or 1)
+        own = replace(own, prose=prose)
         channel.send(m.Introduce(own))
         dialler.commentary.say("The job begins when its other offices have come.", gap=3600)
         answer = await channel.receive(FROM_SERVER)

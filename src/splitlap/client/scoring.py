@@ -19,7 +19,7 @@ from splitlap.job import Train
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.head import Head
 from splitlap.learning.marking import Marker, figure_tokens
-from splitlap.learning.rehearsal import public_chats
+from splitlap.learning.rehearsal import as_prose
 from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.protocol import messages as m
 from splitlap.protocol.answers import CHECKED_BATCHES
@@ -47,8 +47,7 @@ def texts_to_score(
 
 def public_prose(train: Train, model_folder: Path) -> Scored:
     """Makes one micro-batch of everyday English, which no office teaches."""
-    prose = " ".join(answer for _, answer in public_chats())
-    ids = ModelTokenizer(model_folder).backend.encode(prose, add_special_tokens=False).ids
+    ids = as_prose(model_folder, slice(None))
     rows = np.resize(ids, (train.micro_batch, min(len(ids), train.length + 1))).astype(np.int64)
     inputs, labels = rows[:, :-1], rows[:, 1:]
     return Scored((inputs, labels), np.zeros(labels.shape, bool), np.zeros_like(labels))

@@ -146,8 +146,8 @@ class Model(Section, frozen=True, dict=True):
     precision: Literal["auto", "fp32", "bf16"] = "auto"
     """`auto` rounds the arithmetic to 16 or 8 bits where a probe shows no harm."""
     rehearsal: Annotated[float, Meta(ge=0, le=100)] | None = None
-    """The weight of the public chats that keep general skills. 0 turns them off. It is 0.25 for a
-    model with its own chat template."""
+    """The weight of the public text that keeps general skills. 0 turns it off. It is 0.25 for a
+    model with its own chat template, and 1 for another whose job has hardly any prose."""
     cover: Count | msgspec.UnsetType = msgspec.UNSET
     """The fewest tokens in a merge, for each unit of rank. A job can only raise it."""
     start_from: str | None = None

@@ -1,9 +1,10 @@
-"""Keeps an assistant's general skills: servers hold it to its base model's odds on public chats.
+"""Keeps a model's general skills: servers hold it to its base model's odds on public text.
 
-The loss is the divergence from the base model on each chat's answer. Its gradient at the last layer
-is m(h) - m(h₀), so it needs no label, no office and no link, and it is 0 until the model drifts.
+The loss is the divergence from the base model. Its gradient at the last layer is m(h) - m(h₀), so
+it needs no label, no office and no link, and it is 0 until the model drifts.
 `rehearsal.tsv` has a question and its answer on each line. A language model wrote them for this
-project. journal/general-skills.md has the rules that lost.
+project. An assistant rehearses them as chats, and any other model reads the answers as prose.
+journal/general-skills.md and journal/bugs/answers-alone-ruined-prose.md have the rules that lost.
 """
 
 import math
@@ -21,9 +22,12 @@ from splitlap.job import Job
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.chat_layout import ChatLayout
 from splitlap.learning.model import base_weights
-from splitlap.learning.tokenizer import ModelTokenizer
+from splitlap.learning.tokenizer import ModelTokenizer, is_assistant
 
-TOKENS_A_CHAT = 4096  # in a version. Larger ones get more chats, by the root of their size
+# In a version. Larger ones get more chats or passages, by the root of their size.
+TOKENS_A_CHAT, TOKENS_A_PASSAGE = 4096, 256
+PASSAGE_TOKENS = 32
+SCORED_ANSWERS = 20  # no passage has the first, so that offices can tell by them what prose has lost
 # Under only the template's own, a model may keep its skills for that one alone.
 SYSTEM_PROMPTS = (
     *("", "You are a helpful assistant."),
@@ -36,9 +40,13 @@ class Rehearsal:
     """For one lane. Its weights are the client block's and then the server's."""
 
     def __init__(self, block: ServerBlock, job: Job) -> None:
-        self._block, self._job, self._chats = block, job, _chats(block.folder)
+        self._block, self._job = block, job
+        if is_assistant(block.folder):
+            self._chats, gap = _chats(block.folder), TOKENS_A_CHAT
+        else:
+            self._chats, gap = _passages(block.folder), TOKENS_A_PASSAGE
         trip, batch = job.train.micro_batch * job.train.length, job.train.batch or 1
-        self._chats_a_trip = math.sqrt(batch * trip / TOKENS_A_CHAT) / batch
+        self._chats_a_trip = math.sqrt(batch * trip / gap) / batch
         self._share = (job.model.rehearsal or 0) / fmean(len(x) - at for x, at in self._chats)
         self._targets: dict[int, Tensor] = {}
         self._order: list[int] = []
@@ -90,6 +98,19 @@ def public_chats() -> list[list[str]]:
     """Reads each one's question and answer."""
     lines = files(__package__).joinpath("rehearsal.tsv").read_text("utf-8").splitlines()
     return [line.replace("\\n", "\n").split("\t") for line in lines]
+
+
+def as_prose(folder: Path, answers: slice) -> list[int]:
+    text = " ".join(answer for _, answer in public_chats()[answers])
+    ids: list[int] = ModelTokenizer(folder).backend.encode(text, add_special_tokens=False).ids
+    return ids
+
+
+def _passages(folder: Path) -> list[tuple[list[int], int]]:
+    """Like chats that are all answer. They overlap by half."""
+    ids = as_prose(folder, slice(SCORED_ANSWERS, None))
+    starts = range(0, len(ids) - PASSAGE_TOKENS, PASSAGE_TOKENS // 2)
+    return [(ids[at : at + PASSAGE_TOKENS], 0) for at in starts]
 
 
 def _chats(folder: Path) -> list[tuple[list[int], int]]:

@@ -57,6 +57,7 @@ class OfficeProfile(Struct, frozen=True):
     name: Annotated[str, Meta(max_length=256)] = ""  # a server fills it in
     tokens: Amount = 0  # with a loss, in an epoch. 0: not known
     trip_tokens: Amount = 0  # of the micro-batches that were counted. A server fills it in
+    prose: Annotated[float, Meta(ge=0, le=1)] = 1  # their share. Up to 0.5.0 no office said
 
     def __post_init__(self) -> None:
         if 0 < self.upload_bytes_a_second < 1:  # every server would divide by it, and overflow

@@ -68,7 +68,8 @@ MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do 
 FEWEST_MERGES = 16
 RAREST_MERGES = 4  # versions apart, that have been scored. See journal/merges-beside-steps.md
 FEWEST_STEPS_OF_A, NEURONS = 16, 4  # the second for each unit of width, as is usual
-REHEARSAL = 0.25  # the weight of public chats, against the offices' text
+REHEARSAL, PROSE_REHEARSAL = 0.25, 1  # the weight of public chats or prose, against the offices'
+LITTLE_PROSE = 1 / 16  # of a job's micro-batches
 NEWS_BYTES_A_SECOND = 300e6 / 8  # that one server may send
 LEAST_SCORED, SCORED_SHARE = 4096, 0.01  # tokens at all the offices together, and of the job's
 MOST_SCORED = 2**19  # with as many, chance is a tenth of the least change that counts
@@ -103,7 +104,13 @@ def resolve(job: Job, facts: Facts) -> Job:
 
 
 def _rehearsal(job: Job, facts: Facts) -> float | None:
-    return REHEARSAL if facts.assistant else None
+    """A base model rehearses if it has little but short answers to learn. SGD stays a plain sum."""
+    if facts.assistant:
+        return REHEARSAL
+    trips = sum(office.per_epoch for office in facts.offices)
+    lacks_prose = sum(x.prose * x.per_epoch for x in facts.offices) < LITTLE_PROSE * trips
+    are_short = 2 * learnt_an_epoch(job, facts) < trips * trip_tokens(job)
+    return PROSE_REHEARSAL if lacks_prose and are_short and job.train.optimizer != "sgd" else None
 
 
 def _optimizer(job: Job, facts: Facts) -> str:

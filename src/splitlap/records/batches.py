@@ -161,7 +161,9 @@ class Snapshot:
     def measure(self) -> Size:
         ready = sum(map(self.manifest.micro_batches, self._parts))
         whole = ready + self.manifest.pending
-        return Size(whole, self.tokens * whole // (ready or 1))
+        prose = sum(len(part.firsts) - part.chats - part.feedback for part in self._parts)
+        share = prose / self.recipe.micro_batch / (ready or 1)
+        return Size(whole, self.tokens * whole // (ready or 1), min(1, share))
 
     def as_earlier(self, job_dir: Path | None = None) -> Earlier:
         """With its `job_dir`, that knows which withdrawn text may be taught again."""

@@ -56,6 +56,7 @@ class Size(NamedTuple):
 
     per_epoch: int  # micro-batches
     tokens: int  # with a loss, in one epoch
+    prose: float  # its share of the micro-batches
 
 
 class Sealed(Protocol):

@@ -573,8 +573,8 @@ def measured(entry: Entry, document: Document) -> Entry:
 
 def estimate(
     entries: list[Entry], recipe: Recipe, fewest: int = FEWEST_MICRO_BATCHES
-) -> tuple[int, int]:
-    """Returns roughly their micro-batches, and their tokens that have a loss."""
+) -> tuple[int, int, float]:
+    """Returns roughly their micro-batches, their tokens that have a loss, and prose's share."""
     chats, row = (
         [entry for entry in entries if entry.is_chat],
         BYTES_A_TOKEN * recipe.sequence_length,
@@ -586,7 +586,7 @@ def estimate(
     sequences = prose + recipe.chat_epochs * max(min(tight, whole), loose)
     passes = entries + chats * (recipe.chat_epochs - 1)
     learnt = sum(entry.learnt / BYTES_A_TOKEN + len(entry.answers) for entry in passes)
-    return ceil(sequences / recipe.micro_batch), ceil(learnt)
+    return ceil(sequences / recipe.micro_batch), ceil(learnt), prose / (sequences or 1)
 
 
 def _new_part(entry: Entry, document: Document) -> Document:

@@ -81,6 +81,7 @@ class Holding:
     held_out: int  # micro-batches
     chats: int = 0  # the micro-batches that a round of answers teaches again
     rated: int = 0  # those with feedback
+    prose: float = 1  # its share
 
 
 def plan_job(
@@ -340,7 +341,8 @@ def _profile(name: str, holding: Holding, link: LinkSettings, speed: Speed) -> O
     """What that office would report."""
     rtt = link.rtt_ms / 1000
     rate = 0 if rtt < NEARBY_SECONDS else 1 / _carrying(link, 1)
-    return OfficeProfile(holding.micro_batches, speed, rate, rtt, name, holding.tokens)
+    size, tokens = holding.micro_batches, holding.tokens
+    return OfficeProfile(size, speed, rate, rtt, name, tokens, prose=holding.prose)
 
 
 def _counted(job: Job, model: Path) -> dict[str, Holding]:
@@ -353,9 +355,11 @@ def _counted(job: Job, model: Path) -> dict[str, Holding]:
             # Pseudonyms take hours to find, and hardly change the count.
             own, options = job.for_client(name), Options(privacy=KEEP_NAMES, keep=False)
             text = open_snapshot(data, nodes / name, model, own, options)
-            (per_epoch, tokens), chats = text.measure(), text.manifest.chats
+            (per_epoch, tokens, prose), chats = text.measure(), text.manifest.chats
             rated = text.has_feedback and sum(bool(text.feedback(0, x)) for x in range(per_epoch))
-            holdings[name] = Holding(per_epoch or 1, tokens, text.held_out, chats, int(rated))
+            holdings[name] = Holding(
+                per_epoch or 1, tokens, text.held_out, chats, int(rated), prose
+            )
             is_new[name] = tokens and text.report.has_new_text
     if not any(among(job, is_new).values()):
         raise UserError(NO_NEW_TEXT)
