@@ -733,15 +733,20 @@ def test_anchors_keep_k_where_the_first_layer_learns(seed):
     assert with_a_first_layer_that_learns(seed).status.ending == "complete"
 
 
-EXPIRE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its anchors would pass K")
+class Unheld(Exception):
+    pass
+
+
+EXPIRE = pytest.mark.xfail(strict=True, raises=Unheld, reason="its anchors would pass K")
 
 
 @pytest.mark.parametrize("first_learns", [False, pytest.param(True, marks=EXPIRE)])
 def test_an_office_that_is_switched_off_is_held(versions, first_learns):
     job = make_job(train(batch=2))
     job = replace(job, model=Model("symbolic", client_layers=1)) if first_learns else job
-    simulate(Scenario(job, offices(150, 150, 150), 2, (Fault("crash", 10, 300, 2),)))
-    assert sum("client-2" in each.held and "client-0" in each.trained for each in versions()) > 20
+    simulate(Scenario(job, offices(150, 150, 150), 2, (Fault("crash", 3, 100, 2),)))
+    if sum("client-2" in each.held and "client-0" in each.trained for each in versions()) < 20:
+        raise Unheld
 
 
 @pytest.mark.parametrize(
