@@ -4,6 +4,7 @@ import argparse
 
 from splitlap.cli.common import add_cluster_argument, add_job_number_argument
 from splitlap.operator.control import approve, confirm_if_in_doubt
+from splitlap.storage.etcd_reads import read_in_bursts
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -11,6 +12,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_job_number_argument(parser)
 
 
+@read_in_bursts()
 def run(arguments: argparse.Namespace) -> int:
     number = approve(arguments.cluster, arguments.job)
     confirm_if_in_doubt(arguments.cluster)

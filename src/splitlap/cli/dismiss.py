@@ -4,6 +4,7 @@ import argparse
 
 from splitlap.cli.common import add_cluster_argument
 from splitlap.operator.control import confirm_if_in_doubt, dismiss
+from splitlap.storage.etcd_reads import read_in_bursts
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -11,6 +12,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("names", nargs="+", metavar="NAME", help="the offices")
 
 
+@read_in_bursts()
 def run(arguments: argparse.Namespace) -> int:
     dismiss(arguments.cluster, arguments.names)
     confirm_if_in_doubt(arguments.cluster)

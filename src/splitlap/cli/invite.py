@@ -17,6 +17,7 @@ from splitlap.operator.etcd_keys import has_key
 from splitlap.operator.holdings import announce, before_replacing
 from splitlap.operator.opening import require_current
 from splitlap.storage.commit import read_job
+from splitlap.storage.etcd_reads import read_in_bursts
 from splitlap.text import counted
 from splitlap.wire.credentials import INVITE_LIFETIME
 from splitlap.wire.invite import check_name
@@ -53,6 +54,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
 
 
+@read_in_bursts()
 def run(arguments: argparse.Namespace) -> int:
     if len(arguments.names) > 1 and (arguments.out or arguments.server):
         raise UserError("--out and --server go with one NAME. Quote a name that has spaces.")

@@ -9,6 +9,7 @@ from splitlap.operator.cluster import writing
 from splitlap.operator.control import confirm_if_in_doubt
 from splitlap.operator.removal import retrain, withdraw
 from splitlap.operator.removal_record import in_words
+from splitlap.storage.etcd_reads import read_in_bursts
 from splitlap.storage.files import write_file
 
 RECORDS_FOLDER = "removals"  # in the cluster's
@@ -24,6 +25,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
 
 
+@read_in_bursts()
 def run(arguments: argparse.Namespace) -> int:
     cluster: Path = arguments.cluster
     findings = withdraw(cluster, arguments.name)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from splitlap.cli.common import add_cluster_argument, add_job_number_argument, add_settings_argument
 from splitlap.job import Job, with_settings
 from splitlap.operator import control
+from splitlap.storage.etcd_reads import read_in_bursts
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -15,6 +16,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_settings_argument(parser)
 
 
+@read_in_bursts()
 def run(arguments: argparse.Namespace) -> int:
     def changed(saved: Job) -> Job:
         if with_settings(saved, arguments.set).train.mode != saved.train.mode:

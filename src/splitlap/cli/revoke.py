@@ -7,6 +7,7 @@ from splitlap.errors import UserError
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.etcd_authority import EtcdAuthority
 from splitlap.operator.holdings import revoke
+from splitlap.storage.etcd_reads import read_in_bursts
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -24,6 +25,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
 
 
+@read_in_bursts()
 def run(arguments: argparse.Namespace) -> int:
     cluster = Cluster.open(arguments.cluster)
     cluster.require_obeyed(but=arguments.name)

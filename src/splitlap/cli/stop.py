@@ -7,6 +7,7 @@ from splitlap.operator.control import confirm, request_stop
 from splitlap.operator.opening import is_run
 from splitlap.operator.runs import is_in_use
 from splitlap.operator.status import read_status
+from splitlap.storage.etcd_reads import read_in_bursts
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -14,6 +15,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_job_number_argument(parser)
 
 
+@read_in_bursts()
 def run(arguments: argparse.Namespace) -> int:
     status = read_status(arguments.dir, arguments.job)
     if status and status.ending and not is_in_use(arguments.dir):  # or a run is resuming it

@@ -8,6 +8,7 @@ from splitlap.cli.main import import_quickly
 from splitlap.job import load_job
 from splitlap.operator import control
 from splitlap.server.model_check import check_new_job
+from splitlap.storage.etcd_reads import read_in_bursts
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -18,6 +19,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
 
 
+@read_in_bursts()
 def run(arguments: argparse.Namespace) -> int:
     job = load_job(arguments.job, arguments.set)
     control.require_ended(arguments.cluster)  # before the model is downloaded

@@ -4,6 +4,7 @@ import argparse
 
 from splitlap.cli.common import add_cluster_argument
 from splitlap.operator.upgrade import finish, start
+from splitlap.storage.etcd_reads import read_in_bursts
 from splitlap.text import printable
 
 
@@ -14,6 +15,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     step.add_argument("--finish", action="store_true", help="let the cluster use its formats")
 
 
+@read_in_bursts()
 def run(arguments: argparse.Namespace) -> int:
     cluster = arguments.cluster
     print(printable(finish(cluster) if arguments.finish else start(cluster, arguments.to)))

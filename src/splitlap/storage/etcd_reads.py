@@ -1,10 +1,12 @@
 """Reads etcd in a few calls where its callers ask in many, so that a slow one is still of use.
 
-Callers read one key after another, as they would from a quick registry. Within `read_ahead` or
-`read_once`, most of those reads are answered from a call that was already made. No answer is from
-before the block began, none is older than an earlier one, and a write forgets them all.
+Callers read one key after another, as they would from a quick registry. Within `read_ahead`,
+`read_once` or `read_in_bursts`, most of those reads are answered from a call that was already made.
+No answer is from before the block began, none is older than an earlier one, and a write forgets
+them all.
 """
 
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -99,6 +101,7 @@ def read(gateway: Gateway, prefix: bytes, request: Read) -> Answer:
 
 def members(gateway: Gateway) -> list[EtcdMember]:
     reader = _reader.get()
+    reader = reader.present if isinstance(reader, _Bursts) else reader
     known = reader.members.get(gateway) if isinstance(reader, _Once) else None
     return known or gateway.call(MEMBER_LIST, {}, MemberList, check_quorum=True).members
 
@@ -162,6 +165,34 @@ class _Once:
         return Answer(whole.header, list(filter(request.covers, whole.kvs)))
 
 
+class _Bursts:
+    """For a command that writes and waits. It reads a slow registry whole, and a quick one not.
+
+    An answer serves for as long as a new one would take to come.
+    """
+
+    def __init__(self) -> None:
+        self._once: _Once | None = None
+        self._until = 0.0
+
+    @property
+    def present(self) -> _Once | None:
+        return self._once if time.monotonic() < self._until else None
+
+    def forget(self) -> None:
+        self._once = None
+
+    def read(self, gateway: Gateway, prefix: bytes, request: Read) -> Answer:
+        if not gateway.slowness:
+            self.forget()
+            return _alone(gateway, request)
+        if once := self.present:
+            return once.read(gateway, prefix, request)
+        answer = (once := _Once()).read(gateway, prefix, request)
+        self._once, self._until = once, time.monotonic() + gateway.slowness
+        return answer
+
+
 @contextmanager
 def _reading(reader: Reader | None) -> Iterator[None]:
     token = _reader.set(reader)
@@ -182,6 +213,13 @@ def read_ahead(poll: Ahead) -> Iterator[None]:
 @contextmanager
 def read_once() -> Iterator[None]:
     with _reading(_Once()):
+        yield
+
+
+@contextmanager
+def read_in_bursts() -> Iterator[None]:
+    """For a whole command. In one inside another, the outer would miss the inner's writes."""
+    with _reading(_Bursts()):
         yield
 
 
