@@ -3,6 +3,7 @@
 from collections import Counter
 from types import SimpleNamespace
 
+import pytest
 from chains import CLUSTER, Chain, stand_ins
 
 from splitlap.cli import remove
@@ -10,6 +11,7 @@ from splitlap.job import Job, Model
 from splitlap.learning.card import PROVENANCE_FILE
 from splitlap.operator import control
 from splitlap.operator.checkpoints import export_checkpoint
+from splitlap.protocol.lifecycle.retention import Holding, may_delete
 from splitlap.server.model_check import check_new_job
 
 SEEDS, STEPS, STEPS_BEFORE_AN_UPGRADE = (3, 7), 28, 12
@@ -38,3 +40,14 @@ def test_a_job_on_a_merged_export_that_has_lost_its_card_is_trained_again(tmp_pa
         control.submit(CLUSTER, *check_new_job(Job(Model(str(merged), lora_rank=2))))
         remove.run(SimpleNamespace(cluster=CLUSTER, name="office-0", no_retrain=False))
     assert [x.job.model.name for x in chain.jobs()][1:] == [str(merged), str(tmp_path / "base")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`--despite-removal` needs them")
+def test_a_removal_leaves_no_withdrawn_checkpoint_on_a_server(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with stand_ins():
+        (chain := Chain(0)).train()
+        remove.run(SimpleNamespace(cluster=CLUSTER, name="office-0", no_retrain=True))
+        chain.look()
+    (withdrawn,) = (each.commit for each in chain.jobs())
+    assert not withdrawn.newest or may_delete(Holding(withdrawn, needs_room=True), withdrawn.newest)

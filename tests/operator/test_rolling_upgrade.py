@@ -1,7 +1,9 @@
 """A job trains through an upgrade between built wheels, one of which is broken."""
 
 import ast
+import asyncio
 import copy
+import itertools
 import os
 import platform
 import random
@@ -10,7 +12,9 @@ import signal
 import subprocess
 import sys
 import sysconfig
+import threading
 import time
+from contextlib import nullcontext
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -19,6 +23,7 @@ from msgspec.structs import replace
 from test_deployment import launcher, site, whole_status_once  # noqa: F401
 from wheels import ROOT, build_wheel
 
+from splitlap import activity
 from splitlap.cli.main import main
 from splitlap.client import release as client_release
 from splitlap.client.dialler import Dialler
@@ -315,7 +320,7 @@ def box_on_trial(own_release):
 
 @pytest.mark.parametrize("release", ["9.0", "9.1"])
 def test_only_an_office_that_ran_a_release_can_fail_it(tmp_path, monkeypatch, release):
-    monkeypatch.setattr(upgrader, "_has_crashed", lambda _: True)
+    monkeypatch.setattr(upgrader, "_is_broken", lambda *_: True)
     upgrader.step(box := box_on_trial(release), tmp_path, "wheels", "unit")
     assert box.go_back.called == (release == "9.1")
 
@@ -343,7 +348,51 @@ def test_a_trial_counts_only_the_time_in_which_the_office_has_work(tmp_path, mon
     assert not is_taken_back_after(0) and is_taken_back_after(0.6 * upgrader.TRIAL_SECONDS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may only have had no work")
-def test_a_release_that_hangs_before_its_first_work_is_taken_back(tmp_path):
-    upgrader.step(box := box_on_trial("9.1"), tmp_path, "wheels", "")
-    assert box.go_back.called
+@pytest.mark.parametrize(
+    ("client", "hangs"),
+    [("idle", False), ("prepares", False), ("off", False), ("deadlock", True), ("no start", True)],
+)
+def test_a_release_that_hangs_before_its_first_work_is_taken_back(
+    tmp_path, monkeypatch, client, hangs
+):
+    clock, used = Mock(time=time.time, monotonic=Mock(return_value=1000)), itertools.count()
+    for module in client_release, upgrader:
+        monkeypatch.setattr(module, "time", clock)
+    monkeypatch.setattr(client_release, "_has_timer", lambda: True)
+    monkeypatch.setattr(client_release, "SIGN_SECONDS", 0)
+    seconds_used = used.__next__ if client == "prepares" else lambda: 7
+    monkeypatch.setattr(client_release, "_seconds_used_elsewhere", seconds_used)
+    state = "inactive" if client == "off" else "active"
+    shown = f"ActiveState={state} NRestarts=0 ActiveEnterTimestampMonotonic=1000000000"
+    monkeypatch.setattr(upgrader, "_output", lambda *_: shown)
+
+    async def live_for_an_hour():
+        step = nullcontext() if client == "idle" else activity.doing("text")
+        with client_release.showing_life(tmp_path), step:
+            for _ in range(60):
+                clock.monotonic.return_value += 60
+                await asyncio.sleep(0)
+
+    if client in ("off", "no start"):
+        clock.monotonic.return_value += 3600
+    else:
+        asyncio.run(live_for_an_hour())
+    upgrader.step(box := box_on_trial("9.1"), tmp_path, "wheels", "unit")
+    assert box.go_back.called == hangs
+
+
+def test_the_work_of_another_thread_is_a_sign_of_life():
+    def work():
+        while not done.is_set():
+            sum(range(1000))
+
+    done, before = threading.Event(), client_release._seconds_used_elsewhere()
+    (thread := threading.Thread(target=work)).start()
+    try:
+        while (
+            thread.is_alive() and time.clock_gettime(time.pthread_getcpuclockid(thread.ident)) < 0.1
+        ):
+            time.sleep(0.01)
+        assert client_release._seconds_used_elsewhere() != before
+    finally:
+        done.set()

@@ -29,15 +29,13 @@ def clock(monkeypatch):
     return now
 
 
-def test_a_resume_waits_for_under_half_a_minute_of_slow_calls(
-    etcd_settings, tmp_path, calls, clock
-):
+def test_a_resume_waits_for_twenty_slow_calls_at_most(etcd_settings, tmp_path, calls, clock):
     cluster = init_cluster(tmp_path, Job(Model("any")), etcd_settings)
     stopped = Commit(final=Status(mode="async", ending="stopped"))
     cluster.shared.put("head", msgspec.json.encode(stopped))
     calls.clear()
     assert main(["resume", str(tmp_path)]) == 0
-    assert len(calls) * SLOW_CALL_SECONDS <= 30
+    assert len(calls) <= 20
     assert read_commit(cluster.shared)[0].final is None
 
 

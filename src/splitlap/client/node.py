@@ -28,7 +28,7 @@ from splitlap.client.preparation import (
     prepare,
     reading_at_once,
 )
-from splitlap.client.release import note_trial
+from splitlap.client.release import note_trial, showing_life
 from splitlap.client.requests import CALL_SECONDS, LEFT_FILE, report
 from splitlap.client.session import (
     IDLE_NEWS_SECONDS,
@@ -79,7 +79,7 @@ _log = logging.getLogger(__name__)
 async def run_client(options: OfficeOptions) -> Ending:
     """Trains until the job is over, or with `stay` for ever."""
     assert options.data is not None
-    with occupy(options.folder), reading_at_once(options) as options:
+    with occupy(options.folder), showing_life(options.folder), reading_at_once(options) as options:
         options = dataclasses.replace(options, parts=(parts := LaterParts()))
         dialler, compute = await Dialler.open(options), executor("compute", options.cores)
         just_ended = None  # a server may take a moment to hear of it

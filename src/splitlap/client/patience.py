@@ -16,6 +16,7 @@ from typing import TypeVar
 
 from msgspec import Struct
 
+from splitlap.client.release import note_life
 from splitlap.errors import Outage, RunError, UserError
 from splitlap.storage.files import encode_sealed, is_away, read_sealed, write_file
 
@@ -83,6 +84,7 @@ def start_patiently(start: Callable[[list[Path]], T], node: Path, given: Sequenc
             if not is_passing(error, reached):
                 raise
             _log.warning(WILL_RETRY, error)
+            note_life(node)
             time.sleep(next(waits))
     if new := {_key(each) for each in given if each not in reached and os.path.exists(each)}:
         with suppress(OSError):  # the next start notes them

@@ -1,17 +1,26 @@
 """What an office leaves for its upgrade timer, in `service/upgrader.py`."""
 
+import asyncio
 import os
+import sys
+import threading
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
 from typing import Literal
 
-from splitlap.service.upgrader import NEEDED_FILE, TRIAL_FILE
+import psutil
+
+from splitlap import activity
+from splitlap.service.upgrader import ALIVE_FILE, NEEDED_FILE, REPORT_FILE, TRIAL_FILE
 from splitlap.storage.files import write_file
 from splitlap.wire.connect import RELEASE
 
 Stage = Literal["trying", "waiting", "failed", "trained"]
+
+SIGN_SECONDS = 60.0
 
 
 def note_release(node_dir: Path, release: str) -> bool:
@@ -58,6 +67,46 @@ _trial = cache(_Trial)
 def note_trial(node_dir: Path, stage: Stage) -> None:
     """Notes how this release fares here, until some of its work has been saved."""
     _trial(node_dir / TRIAL_FILE).note(stage)
+
+
+def note_life(node_dir: Path) -> None:
+    """Shows the timer that this release does not hang, though it may have had no work yet."""
+    if _has_timer() and node_dir.is_dir():  # which may be on a disk that is away
+        with suppress(OSError):
+            write_file(node_dir / ALIVE_FILE, b"%d\n" % time.monotonic(), sync=False)
+
+
+@contextmanager
+def showing_life(node_dir: Path) -> Iterator[None]:
+    """For as long as the event loop turns, and any step of getting ready uses a processor."""
+
+    async def keep_showing() -> None:
+        used = None
+        while True:
+            before, used = used, _seconds_used_elsewhere() if _has_timer() else None
+            if activity.current() is None or used != before:
+                note_life(node_dir)
+            await asyncio.sleep(SIGN_SECONDS)
+
+    showing = asyncio.create_task(keep_showing())
+    try:
+        yield
+    finally:
+        showing.cancel()
+
+
+def _has_timer() -> bool:
+    return Path(sys.prefix, REPORT_FILE).exists()
+
+
+def _seconds_used_elsewhere() -> float:
+    """Sums the processor time of this process's other threads, and of its children."""
+    process, own = psutil.Process(), threading.get_native_id()
+    seconds = sum(x.user_time + x.system_time for x in process.threads() if x.id != own)
+    for child in process.children(recursive=True):
+        with suppress(psutil.Error):
+            seconds += sum(child.cpu_times()[:2])
+    return float(seconds)
 
 
 def upgrade_advice(release: str) -> str:

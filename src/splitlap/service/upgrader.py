@@ -23,13 +23,13 @@ import time
 from pathlib import Path
 
 # In the office's folder, written by its client.
-NEEDED_FILE, TRIAL_FILE = "needed-release", "release-trial"
+NEEDED_FILE, TRIAL_FILE, ALIVE_FILE = "needed-release", "release-trial", "release-alive"
 # In a release's environment, for its client to tell the servers.
 REPORT_FILE = "upgrade-report"
 RELEASE = re.compile(r"[0-9][0-9A-Za-z.+!-]{0,39}")
 REPORT = re.compile(rf"ready|trial|untried|(missing|rejected) {RELEASE.pattern}")
 
-TRIAL_SECONDS = 20 * 60  # of having work, with none of it saved
+TRIAL_SECONDS = 20 * 60  # of having work with none of it saved, or with no sign of life
 REJECTED_SECONDS = 24 * 3600  # before that release is tried again
 MOST_CRASHES = 1
 RESTART, SKIP, FAILURE = 0, 1, 255  # systemd takes any status from 1 to 254 for a skip
@@ -128,10 +128,10 @@ def step(box: Installation, state: Path, source: str, unit: str) -> int:
         since_switch = time.time() - box.command.lstat().st_mtime
         stage = words[-1] if words[:1] == [release] and age <= since_switch else ""
         is_trying = stage == "trying"
-        has_crashed = box.release_of(state) == box.in_use and _has_crashed(unit)
+        is_broken = box.release_of(state) == box.in_use and _is_broken(unit, state)
         if stage == "trained":
             box.keep()
-        elif stage == "failed" or (is_trying and age > TRIAL_SECONDS) or has_crashed:
+        elif stage == "failed" or (is_trying and age > TRIAL_SECONDS) or is_broken:
             box.go_back()
             print(f"Release {release} could not train here, so the one before it is back.")
             return box.restarts(state)
@@ -160,12 +160,18 @@ def step(box: Installation, state: Path, source: str, unit: str) -> int:
     return box.restarts(state)
 
 
-def _has_crashed(unit: str) -> bool:
+def _is_broken(unit: str, state: Path) -> bool:
+    """Whether it keeps crashing, or hangs. The monotonic clock stands while a box sleeps."""
     if not unit:  # under another supervisor
         return False
-    shown = _output("systemctl", "show", "--property=ActiveState,NRestarts", unit)
-    said = dict(line.split("=") for line in shown.split())
-    return said["ActiveState"] == "failed" or int(said["NRestarts"]) > MOST_CRASHES
+    asked = "--property=ActiveState,NRestarts,ActiveEnterTimestampMonotonic"
+    said = dict(line.split("=") for line in _output("systemctl", "show", asked, unit).split())
+    if said["ActiveState"] == "failed" or int(said["NRestarts"]) > MOST_CRASHES:
+        return True
+    now, signs = time.monotonic(), _read(state / ALIVE_FILE)[0]
+    times = [int(each) for each in signs if each.isdecimal() and int(each) <= now]  # of this boot
+    silence = now - max([int(said["ActiveEnterTimestampMonotonic"]) / 1e6, *times])
+    return said["ActiveState"] == "active" and state.is_dir() and silence > TRIAL_SECONDS
 
 
 def _read(path: Path) -> tuple[list[str], float]:
