@@ -32,3 +32,8 @@ A job that goes back could as well go back to its start, so an earlier checkpoin
 
 The doubt was first derived from the table alone. A reread, or another `held_out_batches`, drops scores. So after `resume --set train.held_out_batches=0`, an office fetched the very checkpoint that had been refused, with no approval.
 Each ending now notes its doubters in `doubted_by`, and each counts until it has compared again. Keeping only the commit's flag was not chosen: the notice and `run` go by the scores, and a few offices could have cleared it for all.
+
+## An office that first joins in a later job
+
+It has no record, and its held-out text stays in doubt in the jobs after that. The export's card does not name it, so it could be taken to have taught nothing. But an office that comes back under another name, with a new state folder, is not named either, and the model has learnt its text. The guide allows just that after a removal or a lost box. Nothing that the office or the servers have tells the two apart, and to ask the others what they taught would let it test guesses.
+A wrong guess would end a sound job as diverged, where today a damaged one is only held. So the rule stays, with its expected failure. The office's notice now says that it has no record of a job that taught the starting model, which is true in both cases.

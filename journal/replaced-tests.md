@@ -588,3 +588,12 @@ An independent reading compared the old tests with the new, and ran none. No dra
 | `simulator/tier.py`, and seed 176 of `test_mixed_jobs.py` | Seconds in which all is saved, and a stop only waits for scorers that dropped out, no longer count against a drain's 25 s. That wait is documented, and the seed had no other fault. A new check holds every stop to 50 s, with no excuse for arrivals or a job's own ending | awaits its independent check |
 | `simulator/tier.py`, for seed 510 | A finished job that is resumed waits up to 60 s for its absent offices before it ends. That now counts as its last evaluation, and not as a drain: it has no trip to send | awaits its independent check |
 | `test_a_registry_that_takes_no_servers_writes_is_ridden_out` | Deleted again. It asked a function that the fix does not use, and had already been replaced by `test_a_leader_that_cannot_commit_makes_way_only_if_another_could` | awaits its independent check |
+
+## Expected failures of the operator's tools that now pass
+
+| test | what changed | verdict |
+|---|---|---|
+| `test_release_0_4_0_either_refuses_a_snapshot...` | Replaced by `test_feedback_is_marked_only_once_no_office_can_go_back`, which goes from a server's greeting to both snapshots. Once the upgrade is finished, marks are stored under the old number as before | awaits its independent check |
+| `test_a_release_that_hangs_before_its_first_work...` | The client now runs under a stand-in for systemd, and three sound clients must stay. With no supervisor, nothing is taken back | awaits its independent check |
+| `test_a_resume_waits_for_under_half_a_minute...` | The same bound of 20 calls, with the gateway told that calls are slow. Renamed, since calls in other threads add to the time | awaits its independent check |
+| `test_finishing_an_upgrade_holds_the_heir...` | Real exports and fetches, where it had mocks | awaits its independent check |

@@ -27,3 +27,19 @@ The tier kept its leader and trained throughout.
 **What was missed.** An independent test found 31 s whenever no leader reported. `status` then asks whether etcd takes writes, by taking and freeing a lease: seven calls, after which every read was made anew. It is now one write that nobody reads, in two calls. Three such statuses took 8.1 to 8.2 s.
 
 **Left.** A commit is still about six calls in a row, and commands that write read as before: that test's `resume` took about 70 s. `status --serve` reads as before, since it refreshes every second and would fetch the whole registry each time. A call of over 2 s counts as no answer.
+
+## Commands that write
+
+They read the whole registry at once too, but only if the last call was slow. That view lasts until their next write, or for one call's time, so a loop that waits still sees news. With a quick etcd nothing changes. To remember only the keys that a command had read would have left about 27 calls, by counting.
+
+With 1.5 s added to every request, one run each:
+
+| command | calls before | calls after | seconds after |
+|---|---|---|---|
+| `resume` | 50 (82 s) | 15 | 38 |
+| `stop` | 44 (74 s) | 12 | 39 |
+| `dismiss` | 32 | 11 | 30 |
+| `revoke` | 48 | 19 | 51 |
+| `invite` | 51 | 12 | 50 |
+
+The counts are of the command's own thread, and a whole read is two calls' time. What is left is mostly writes, at three calls each, and the mark that shows whether the servers read this registry. `recover` and `backup` read as before.

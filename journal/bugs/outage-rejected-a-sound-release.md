@@ -11,4 +11,14 @@ To pause at every lost connection was rejected: a release whose tensors the serv
 
 **Cost.** A release that can work once, and then never connect again, is no longer taken back.
 
-**Still open,** with an expected failure: a client that hangs before its first work looks like one that prepares a large folder. A server that keeps the connection and gives no work still uses the trial up.
+## A hang before the first work
+
+Such a client looked like one that prepares a large folder, or has no job. So it now shows that it is one of those: each minute it writes a file, if its event loop turns, and if any step of getting ready has used a processor in another thread or process. The timer goes back if systemd has run the client for 20 minutes with no such sign. Both use the monotonic clock, which stands while a box sleeps.
+
+To count the trial from the start, and renew it in each wait, would have needed no new timer. But a box that lost its power while it waited would then have rejected a sound release. To go by the step's percentage would have rejected every release on a share that takes 20 minutes to list.
+
+**Test.** `test_a_release_that_hangs_before_its_first_work_is_taken_back`, with a stand-in for systemd.
+
+**Cost.** A small write each minute, on a box with a timer. A share that hangs for 20 minutes of a trial puts the upgrade off for a day.
+
+**Limits.** A timer that an earlier release installed keeps its own rule. An endless loop in another thread still passes for work. A server that keeps the connection and gives no work still uses the trial up.

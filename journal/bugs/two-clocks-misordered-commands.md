@@ -16,3 +16,14 @@ Such a `stop` is no longer confirmed, though. A server that is up reports the or
 
 **The roster had the same mistake,** as the next independent test found. An invite from a machine that was an hour fast outranked a later `revoke` from another copy of the folder, so a recovery let that office back in.
 Invites and revocations now go by the registry's clock too. The test is `test_an_invite_from_a_fast_clock_is_ended_by_a_folder_that_never_saw_it`.
+
+## Keeping the safe one
+
+A review proposed that a `stop` win over any `resume` that never saw it. That was built into the recovery, and run on 500 of the life cycle's seeds. In 28 it undid a `resume` that really was the later command, where today's rule breaks none. That takes only one restore and clocks that agree, so it is far likelier than the fault that it mends.
+
+The two equal cases: the registry has a `stop` numbered 200, a server has a `resume` numbered 3,700, and neither has seen the other.
+
+1. The `resume` came first, on a registry whose clock was an hour ahead. That was lost, and the `stop` came through another folder.
+2. The `stop` came first, and a snapshot kept it. An older one was restored, the `resume` was given, and then the newer one was restored.
+
+The job must stop in the first and run in the second. Neither loses saved work, and `recover` says whether the job goes on.
