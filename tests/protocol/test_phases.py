@@ -202,13 +202,28 @@ def test_the_simulator_sees_a_stop_that_passes_its_deadline(monkeypatch):
         test_a_stop_keeps_its_deadline_if_it_comes_as_the_text_runs_out()
 
 
-def test_a_stop_that_follows_a_resume_at_once_ends_a_halted_job_again(monkeypatch):
+def halted_world(monkeypatch):
     monkeypatch.setattr(tier, "LONGEST_DRAIN_SECONDS", 600)  # its scores are to outlast a stop
     specs = tuple(OfficeSpec(f"client-{n}", 10**4, 8, rtt=6, compute=1) for n in range(3))
     world = World(Scenario(job(batch=2), specs))
     until(world, lambda: world.referee.newest.record.saved)
     world.tier.stop_for_good()
     until(world, lambda: times(world, "finish", ending="stopped"))
+    return world
+
+
+def test_a_halted_job_saves_no_reread(monkeypatch):
+    """Another checkpoint would take the place of the one that the operator has approved."""
+    world = halted_world(monkeypatch)
+    last, began = world.referee.newest.record.number, world.clock.now
+    world.hit(Fault("reread", 0, 1))
+    until(world, lambda: world.tier.final)
+    assert times(world, "reread") and max(times(world, "commit")) < began
+    assert (world.tier.final.ending, world.tier.final.checkpoint) == ("stopped", last)
+
+
+def test_a_stop_that_follows_a_resume_at_once_ends_a_halted_job_again(monkeypatch):
+    world = halted_world(monkeypatch)
     halted, view = world.tier.generation, world.tier.view
     world.tier.view = lambda: dataclasses.replace(view(), resume=2)
     until(world, lambda: world.tier.final)

@@ -594,6 +594,8 @@ class Leader(Core):
     def _has_work_to_save(self, ending: Exit | None) -> bool:
         if self._has_new_work():
             return True
+        if self._late_scoring:  # its last checkpoint stands, and offices tell a reread again
+            return False
         return self.open is None and bool(self._owes_step(ending) or self.measures.reread)
 
     def _owes_step(self, ending: Exit | None) -> bool:
