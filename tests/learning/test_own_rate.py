@@ -16,8 +16,8 @@ BATCH, VERSIONS, LENGTH = 64, 57, 64
 UNSET = Job(model=Model(name="any"), train=Train(sequence_length=LENGTH))
 
 
-def resolved(batch, *settings):
-    facts = Facts(2048, 24, 18432, (OfficeProfile(VERSIONS * batch),), (Speed(),))
+def resolved(batch, *settings, versions=VERSIONS):
+    facts = Facts(2048, 24, 18432, (OfficeProfile(versions * batch),), (Speed(),))
     return resolve(
         with_settings(UNSET, ["model.lora_rank=16", f"train.batch={batch}", *settings]), facts
     )
@@ -64,4 +64,6 @@ def test_a_derived_rate_gets_no_boost_even_when_it_is_lowered_later():
 
 
 def test_a_large_batch_gets_a_higher_rate_as_far_as_that_has_been_scored():
-    assert [resolved(batch).rate for batch in (16, 64, 1024, 8192)] == [3e-3, 3e-3, 6e-3, 6e-3]
+    batches = 16, 64, 1024, 8192
+    assert [resolved(x, versions=8192).rate for x in batches] == [7.5e-4, 7.5e-4, 1.5e-3, 1.5e-3]
+    assert {resolved(batch).rate for batch in batches} == {3e-3}
