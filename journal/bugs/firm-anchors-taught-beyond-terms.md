@@ -10,3 +10,5 @@
 A hold to the first choice that ends at the teacher's own odds might serve every office, and was not tried.
 
 **Test.** `test_an_office_that_bounds_its_passes_marks_none`.
+
+**Terms that come in mid-job.** The independent test of the office's programs then set `max_epochs` only after the anchors had been sent, and the odds rose as before. An office's offer now says that it bounds its passes, and the leader names no such office as learnt, which covers spares too. `test_they_do_not_hear_it_of_an_office_that_bounds_its_passes`.

@@ -49,6 +49,6 @@ def test_an_office_that_bounds_its_passes_marks_none(tmp_path, terms, marks):
     office, passes = Mock(_may_have_repeated=False), Passes()
     office.learner.lessons.passes, office.settings = passes, Mock(id="1", job=Job(Model("any")))
     office.dialler.options = Mock(policy=Policy(**terms), folder=tmp_path)
-    Office._offer(office)
+    assert Office._offer(office).is_bounded != marks
     write_builtin_model(tmp_path / "model", layers=2, width=32)
     assert marked(tmp_path, "fees", passes.are_bounded, fees_vouched=["$120"])[1].any() == marks

@@ -270,7 +270,7 @@ class Office:
         passes.last_round = self.settings.job.train.most_rounds
         if self._may_have_repeated and options.policy.max_epochs:  # so it cannot count its passes
             passes.spare = 0
-        return Offer(manifest.chats, passes.most_rounds)
+        return Offer(manifest.chats, passes.most_rounds, passes.are_bounded)
 
     def _note_round(self, numbers: Ranges) -> None:
         round_ = place(self.core.account.per_epoch, numbers.edges[0])[0] - ROUND_EPOCHS

@@ -32,6 +32,7 @@ class Offer(Struct, frozen=True, array_like=True):
         0  # the micro-batches that they fill
     )
     most_rounds: Annotated[int, Meta(ge=0, le=MOST_ROUNDS)] = 0
+    is_bounded: bool = False  # its terms count passes, so anchors may not teach it any further
 
     def longest_lesson(self, round_: int) -> int:
         """Bounds the micro-batches of that round, at the leader and again at the office."""

@@ -137,10 +137,12 @@ class Anchoring:
         odds = _without([x for x in odds if has_one_each and looks[x].passes], odds)
         draws = self._deal(odds, 1 - LOOKING, budget, (1 - t.EXPLORING) * pull, batch)
         self.dealt = +Counter({x: looks[x].passes + draws[x].passes for x in offices})
+        bounded = (x for x, offer in self.measures.rounds.offers.items() if offer.is_bounded)
+        learnt = self.measures.crew.learnt.difference(bounded)
         for server, own in held.items():
             look, draw = looks[server], draws[server]
             order = replace(close, held=own | homeless, withdrawn=self._to_drop(server))
-            order = replace(order, learnt=self.measures.crew.learnt.intersection(own))
+            order = replace(order, learnt=learnt.intersection(own))
             count, weight = look.passes + draw.passes, look.weight + draw.weight
             yield server, replace(order, anchors=count, looks=look.passes, pull=weight)
 

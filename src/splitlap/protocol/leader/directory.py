@@ -107,7 +107,7 @@ class Directory:
         self.texts[client], self.exits[client] = hello.texts, hello.exits
         incarnation = hello.incarnation or self._issued
         chats = min(hello.offer.chats, account.per_epoch + account.rereads.added)
-        self.offers[client] = Offer(chats, hello.offer.most_rounds)
+        self.offers[client] = Offer(chats, hello.offer.most_rounds, hello.offer.is_bounded)
         round_ = self.round_of(client) if self._rounds.pupils else None
         lead = self._leads.get(client, 0)
         admit = t.Admit(client, claim.link, incarnation, account, lead, round_)
