@@ -10,7 +10,7 @@ import itertools
 import random
 import shutil
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from types import SimpleNamespace
@@ -140,12 +140,12 @@ class Chain:
         for _ in range(4):
             self.invite()
         self.snapshot, self.is_old = self.cluster.shared.scan(""), False
-        self.former_names = []
+        self.former_names, self.backup, self.taught_by_job = [], None, defaultdict(set)
 
     def run(self, steps):
         acts = {self.submit: 5, self.export: 4, self.fetch: 2, self.lose_card: 2, self.approve: 1}
         acts |= {self.resume: 1, self.remove: 1, self.take_snapshot: 0.5, self.restore: 0.7}
-        acts |= {self.come_back: 0.3}
+        acts |= {self.come_back: 0.3, self.go_back_to_a_backup: 0.5}
         return self.play(self.draw.choices([*acts], [*acts.values()], k=steps))
 
     @contextmanager
@@ -155,7 +155,8 @@ class Chain:
         with as_the_last_release():
             yield
         self.is_old = False
-        upgrade.finish(CLUSTER)
+        self.until_done(upgrade.finish, CLUSTER)
+        self.look()
         self.take_snapshot()
 
     def run_and_upgrade(self, steps):
@@ -211,6 +212,7 @@ class Chain:
         reference, files = seal(number := record.number, record.generation, files)
         store_of(SERVER, commit.job).write(reference, files)
         self.by_checkpoint[reference] = earlier | Truth(frozenset(taught), recites)
+        self.taught_by_job[job_number(commit.job)] |= self.by_checkpoint[reference].teachers
         found, none = {number: {taught[0]: RECITING}} if recites else {}, frozenset()
         found = commit.recital_counts | found
         kept, names = Kept(reference, ("server",)), frozenset(accounts)
@@ -310,6 +312,11 @@ class Chain:
         with patch.multiple(SqliteRegistry, **writes):
             yield
 
+    def until_done(self, command, *arguments):
+        with suppress(CutShort), self.perhaps_cut_short():
+            return command(*arguments)
+        return command(*arguments)
+
     def submit(self):
         out = self.draw.choice([self.outs, self.outs[-2:]][self.draw.random() < 0.7])
         start = None if out.base == str(out.folder) else str(out.folder)
@@ -384,13 +391,16 @@ class Chain:
         no_retrain = self.draw.random() < 0.3
         self.invite()  # as which it may come back
         before, arguments = self.jobs()[-1], {"name": office, "no_retrain": no_retrain}
-        with suppress(CutShort), self.perhaps_cut_short():
-            remove.run(SimpleNamespace(cluster=CLUSTER, **arguments))
-        remove.run(SimpleNamespace(cluster=CLUSTER, **arguments))
+        self.until_done(remove.run, SimpleNamespace(cluster=CLUSTER, **arguments))
         self.removed.add(office)
         findings = removal.withdraw(CLUSTER, office)
         named = {each.kept.commit.job for each in findings.jobs}
         assert named >= {x.commit.job for x in self.jobs() if office in self.truth_of(x).teachers}
+        for each in (each for each in findings.jobs if each.is_certain):
+            assert office in self.taught_by_job[each.number] | self.start_of(each.kept.job).teachers
+        numbers = {*(each.number for each in findings.jobs), *findings.lost, *findings.undone}
+        assert numbers >= {x for x, names in self.taught_by_job.items() if office in names}
+        self.seen["lost job in a record"] += bool(findings.lost)
         for out in self.outs:
             card = read_provenance(out.folder)
             if card and card.taught and office in card.teachers:
@@ -401,6 +411,15 @@ class Chain:
 
     def take_snapshot(self):
         self.snapshot = self.cluster.shared.scan("")
+        self.backup = shutil.copytree(SERVER, self.new_folder()), {*self.approved}
+
+    def go_back_to_a_backup(self):
+        """The registry and the server's disk are both lost. The operator's folder is not."""
+        if self.backup:
+            shutil.rmtree(SERVER)
+            shutil.copytree(self.backup[0], SERVER)
+            self.approved = {*self.backup[1]}
+            self.restore()
 
     def restore(self):
         shared = self.cluster.shared
@@ -409,6 +428,6 @@ class Chain:
         for key, entry in self.draw.choice([self.snapshot, {}]).items():
             shared.put(key, entry.value)
         try:
-            recover(Cluster.open(CLUSTER), [SERVER])
+            self.until_done(lambda: recover(Cluster.open(CLUSTER), [SERVER]))
         except UserError as error:
             raise AssertionError from error

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 from chains import CLUSTER, Chain, stand_ins
@@ -9,12 +10,13 @@ from chains import CLUSTER, Chain, stand_ins
 from splitlap.cli import remove
 from splitlap.job import Job, Model
 from splitlap.learning.card import PROVENANCE_FILE
-from splitlap.operator import control
+from splitlap.operator import control, holdings
 from splitlap.operator.checkpoints import export_checkpoint
 from splitlap.protocol.lifecycle.retention import Holding, may_delete
+from splitlap.server import peers
 from splitlap.server.model_check import check_new_job
 
-SEEDS, STEPS, STEPS_BEFORE_AN_UPGRADE = (3, 7), 28, 12
+SEEDS, STEPS, STEPS_BEFORE_AN_UPGRADE = (3, 4), 28, 12
 
 
 def test_no_door_opens_for_a_withdrawn_or_reciting_model_and_every_card_is_true(
@@ -27,7 +29,7 @@ def test_no_door_opens_for_a_withdrawn_or_reciting_model_and_every_card_is_true(
             seen += Chain(seed).run_and_upgrade(STEPS_BEFORE_AN_UPGRADE).run(STEPS)
     doors = "submit", "export", "fetch"
     rare = "retrained", "held for an ancestor", "restore", "approve", "resume"
-    rare += "held by the upgrade", "held by its key", "come_back"
+    rare += "held by the upgrade", "held by its key", "come_back", "lost job in a record"
     assert all(seen[each] for each in (*doors, *(f"{x} refused" for x in doors), *rare)), seen
 
 
@@ -40,6 +42,20 @@ def test_a_job_on_a_merged_export_that_has_lost_its_card_is_trained_again(tmp_pa
         control.submit(CLUSTER, *check_new_job(Job(Model(str(merged), lora_rank=2))))
         remove.run(SimpleNamespace(cluster=CLUSTER, name="office-0", no_retrain=False))
     assert [x.job.model.name for x in chain.jobs()][1:] == [str(merged), str(tmp_path / "base")]
+
+
+def test_no_notice_asks_for_copies_of_a_withdrawn_model(tmp_path, monkeypatch):
+    def notice():
+        return holdings.shortage(chain.cluster, {"server": "anywhere"}, {"server"})
+
+    monkeypatch.chdir(tmp_path)
+    emptied = {"server": peers.TellCopies(frozenset(), ())}
+    with stand_ins(), patch.object(peers, "holdings", return_value=emptied):
+        (chain := Chain(0)).train()
+        control.submit(CLUSTER, *check_new_job(chain.jobs()[0].job))
+        assert "Copies are short" in notice()
+        remove.run(SimpleNamespace(cluster=CLUSTER, name="office-0", no_retrain=True))
+        assert not notice()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="`--despite-removal` needs them")

@@ -15,6 +15,7 @@ from splitlap.protocol.lifecycle import state
 from splitlap.protocol.lifecycle.retention import only_on
 from splitlap.protocol.lifecycle.state import listed, still_awaiting
 from splitlap.protocol.outage import REGISTRY_SILENCE_SECONDS
+from splitlap.protocol.removal import among, known_teachers
 from splitlap.protocol.replication import COPIES, elsewhere, site_name, sites_of
 from splitlap.protocol.status import Sighting
 from splitlap.server import peers
@@ -29,7 +30,7 @@ from splitlap.storage.commit import (
 from splitlap.storage.etcd_gateway import MEMBER_SECONDS
 from splitlap.storage.etcd_reads import read_afresh
 from splitlap.storage.files import locked, make_folder
-from splitlap.storage.jobs import all_jobs, supplies_of
+from splitlap.storage.jobs import all_jobs, other_jobs, supplies_of
 from splitlap.storage.ownership import awaited_notice
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.sightings import read_sightings
@@ -55,7 +56,9 @@ def shortage(cluster: Cluster, servers: Mapping[str, str], alive: set[str], said
     if up and not told:  # this machine cannot reach them, which says nothing of their disks
         return awaited_notice(unsaid)
     census = {name: each.names for name, each in told.items()}
-    notice = _too_few(cluster, commits, census, min(COPIES, len(servers)) or 1)
+    notice = _too_few(
+        cluster, _without_withdrawn(cluster, commits), census, min(COPIES, len(servers)) or 1
+    )
     notice = f"{notice} {awaited_notice(still_awaiting(x, census) for x in unsaid)}".strip()
     # A checkpoint passes for a stray until its server has read its commit, which may take long.
     current, kept = commits[-1], _kept(commits)
@@ -73,6 +76,15 @@ def shortage(cluster: Cluster, servers: Mapping[str, str], alive: set[str], said
             f"{', '.join(keepers)}. They may hold saved work, and stay until you remove them."
         )
     return notice.strip()
+
+
+def _without_withdrawn(cluster: Cluster, commits: Sequence[Commit]) -> Sequence[Commit]:
+    """The operator may delete the checkpoints of earlier jobs that a removal has withdrawn."""
+    if not (removed := cluster.roster.read().removed):
+        return commits
+    earlier = other_jobs(cluster.shared, commits[-1].job)
+    clean = (x.commit for x in earlier if not among(removed, known_teachers(x.job, x.commit)))
+    return [*clean, commits[-1]]
 
 
 def _too_few(
