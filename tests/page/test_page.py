@@ -401,3 +401,29 @@ def test_a_commands_refusal_comes_back_as_its_message(tmp_path):
     errand._thread.join()
     assert errand.code == 2 and errand.problem.startswith("cannot read the invite")
     assert "é.invite" in errand.problem
+
+
+def test_a_check_can_be_stopped_and_then_vouches_for_nothing(page):
+    page.post("check")
+    check = page.office.errands["check"]
+    assert "Stop the check" in page.get("review").text
+    page.post("stop-check")
+    shown = page.get("review").text
+    assert not check.is_running and "Check and show me" in shown and "in order" not in shown
+
+
+@pytest.mark.parametrize("since", ["another job", "a model"])
+def test_a_refused_fetch_is_not_shown_once_it_is_outdated(page, since):
+    page.post("start")
+    hear, ended = page.office.errands["client"].hear, replace(SETTINGS, ending="complete")
+    hear(Announced(ended))
+    page.post("fetch")
+    fetch = page.office.errands["fetch"]
+    fetch.code, fetch.problem = 2, "It was refused."
+    assert "It was refused." in page.get("overview").text
+    if since == "another job":
+        hear(Announced(replace(ended, id="2-abcdef")))
+    else:
+        (folder := page.office.models / "job-1").mkdir(parents=True)
+        (folder / "config.json").touch()
+    assert "It was refused." not in page.get("overview").text

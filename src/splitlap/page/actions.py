@@ -115,6 +115,11 @@ def check(office: Office, request: Request) -> None:
     office.check()
 
 
+def stop_check(office: Office, request: Request) -> None:
+    if office.is_running("check"):
+        office.drop_check()
+
+
 def start(office: Office, request: Request) -> None:
     _require_set_up(office)
     _require_left_out_in_place(office)
@@ -226,6 +231,7 @@ ACTIONS: dict[str, tuple[Callable[[Office, Request], str | None], str]] = {
     "save-names": (save_names, "names"),
     "save-settings": (save_settings, "settings"),
     "check": (check, "review"),
+    "stop-check": (stop_check, "review"),
     "start": (start, "overview"),
     "pause": (pause, "overview"),
     "reread": (reread, "overview"),

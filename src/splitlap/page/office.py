@@ -61,6 +61,7 @@ class Office:
         self.told, self._has_reread = State("connecting"), False  # by the running client
         self.absences, self._lookout = Absences(), ("", Lookout(home))
         self.leaving = {"erase": True, "remove_text": False}  # as it was last asked for
+        self._fetch_of: tuple[str, list[Path]] = "", []  # the job, and the models there were
         self._hearing, self._restart_at = threading.Lock(), 0.0
         try:
             self.lost_change = not (home / CHOICES).exists() and (home / OUTDATED).exists()
@@ -148,8 +149,8 @@ class Office:
                 )
         write_file(self.invite, content)
         self.has_left = False
-        self._stop("check", "leave")
-        self.review = None
+        self._stop("leave")
+        self.drop_check()
         self.restart_client()
 
     def choose(self, **changes: Any) -> None:
@@ -194,6 +195,10 @@ class Office:
         if self.choices.takes_part and is_due and time.monotonic() >= self._restart_at:
             self.restart_client()
 
+    def drop_check(self) -> None:
+        self._stop("check")
+        self.review = None
+
     def check(self) -> None:
         self._stop("check")
         self.review = review = Review(self.home, self.choices.reading)
@@ -214,6 +219,14 @@ class Office:
         if (settings := self.standing.settings) and not self.is_running("fetch"):
             number = job_number(settings.id)
             self._begin("fetch", [f"--job={number}", f"--out={self.models / f'job-{number}'}"])
+            self._fetch_of = settings.id, self.fetched()
+
+    @property
+    def fetch_problem(self) -> str:
+        """Another job, or a model that has come since, makes it untrue."""
+        fetch, settings = self.errands.get("fetch"), self.standing.settings
+        is_current = settings and self._fetch_of == (settings.id, self.fetched())
+        return fetch.problem if fetch and is_current else ""
 
     def leave(self, erase: bool, remove_text: bool) -> None:
         def finish() -> None:

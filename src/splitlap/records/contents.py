@@ -91,6 +91,7 @@ class Withdrawal(NamedTuple):
     kept: dict[str, tuple[Stamp, set[bytes]]]  # the new and changed files that hold the others
     unsure: Set[bytes] = frozenset()  # those that only files out of sight may hold
     settled: Set[bytes] = frozenset()  # the places of the closed files whose coming it answers
+    shut: Set[bytes] = frozenset()  # the lost ones that no edit of their file may have replaced
     dealt: Sequence[tuple[str, Stamp]] = ()  # a run's new shares, all of which is to be taught
 
 
@@ -184,6 +185,7 @@ class Contents(msgspec.Struct):
     top: bytes = b""  # the folder's own path; release 0.5.0 kept none
     struck: set[bytes] = field(default_factory=set)  # plain answers that a file rates as bad
     rows: dict[str, list[Row]] = field(default_factory=dict)  # by file, as it was last read
+    shut: set[bytes] = field(default_factory=set)  # as in `Withdrawal`, until it is taught again
 
     @property
     def present(self) -> set[bytes]:
@@ -250,6 +252,7 @@ class Contents(msgspec.Struct):
         if self.marks is not None:
             self.marks |= change.settled
         self.strayed = self.strayed - change.lost | change.unsure - self.present
+        self.shut |= change.shut
         self.unread -= change.files
         self.awaited = set()  # a kept file may now hold what they owe
 

@@ -60,6 +60,13 @@ def _answers(chat: Chat) -> Iterator[tuple[int, Answer]]:
         asked = b""
 
 
+def taught_over(chats: Iterable[Sequence[Answer]]) -> set[bytes]:
+    """Finds the pieces whose question has had another answer since. The oldest chat comes first."""
+    every = [answer for own in chats for answer in own]
+    last = {answer.asked: answer.said for answer in every}
+    return {answer.piece for answer in every if last[answer.asked] != answer.said}
+
+
 class EditedChats:
     def __init__(self, taught: Iterable[tuple[Sequence[Answer], bool]] = ()) -> None:
         """Takes the answers that each earlier chat taught, and whether it is gone."""

@@ -241,7 +241,8 @@ class Search:
         lost &= set[bytes]().union(*map(held, losing))
         elsewhere = self._unseen - losing | self._may_live_on(losing)
         unsure = {each for name in elsewhere for each in lost & held(name)}
-        return Withdrawal(losing, lost - unsure, kept, unsure)
+        edited = set[bytes]().union(*map(held, (losing & self.altered.keys()) - self.named))
+        return Withdrawal(losing, lost - unsure, kept, unsure, shut=lost - edited)
 
     def mail_beside(self, change: Withdrawal) -> dict[str, Path]:
         """Lists the kept mail if a message goes, since a listing has no record of quotations."""

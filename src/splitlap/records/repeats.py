@@ -34,13 +34,16 @@ class Repeats:
         just_edited: EditedChats | None = None,
         only: Container[bytes] | None = None,
         unlearnt: Collection[bytes] = (),
+        shut: Container[bytes] = (),
     ) -> None:
         """`seen` has the digests of earlier segments' pieces, and `withdrawn` of erased ones.
 
         `present` and `just_edited` have what the folder held when it was last read.
         If `only` is given, no other piece is new. An erased one that is `unlearnt` need not wait.
+        What was `shut` out has not been changed back, so it waits however short it is.
         """
         self.dropped, self._present, self._only = 0, present, only
+        self._shut = shut
         self.has_waiting = False  # text has been met that is left for the next job
         self._taught, self._seen, self._withdrawn = frozenset(seen), set(seen), set(withdrawn)
         self._unlearnt, self._again = frozenset(unlearnt), Counter[bytes]()
@@ -54,7 +57,9 @@ class Repeats:
         stayed = self._just_edited.unchanged(list(own.values()))
         for each in own.values():
             # A short answer that is changed back must be taught again.
-            is_back = each.is_short and each.piece not in self._present
+            is_back = each.is_short and not (
+                each.piece in self._present or each.piece in self._shut
+            )
             if not is_back and (each in unchanged or each.piece in self._withdrawn):
                 stayed.add(each)
         stayed = {each for each in stayed if each.piece not in self._unlearnt}
@@ -88,7 +93,8 @@ class Repeats:
                 # An answer that is changed back must be taught again, with the lines below it.
                 # A wrapped line comes and goes with the margin, while its words stay.
                 known = piece.digests - {(piece.digest if line.is_wrapped else b"")}
-                waits = not (is_short or line.has_stayed or self._withdrawn.isdisjoint(known))
+                is_back = is_short and piece.digest not in self._shut
+                waits = not (is_back or line.has_stayed or self._withdrawn.isdisjoint(known))
                 waits = waits and self._unlearnt.isdisjoint(piece.digests)
                 is_unseen = self._seen.isdisjoint(piece.digests) and self._admits(piece.digests)
                 new.append(is_unseen and not waits)

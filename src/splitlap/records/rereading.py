@@ -161,7 +161,8 @@ class Earlier:
         adds = bool(self.contents.recalled or change.dealt or old.pending)  # in one more reread
         only_erases = copied.erasures != old.erasures and not adds
         if (only_erases and old.was_reread) or len(old.rereads) + adds >= MOST_REREADS:
-            erased, overflow = self.contents.erased, old.overflow + 1
+            # By files, so that a restored folder does not reach the servers' count with more gone.
+            erased, overflow = self.contents.erased, old.overflow + max(1, len(change.files))
             own = {name: rows for name, (at, rows) in erased.items() if at == len(old.rereads)}
             erased |= {name: (-overflow, rows) for name, rows in own.items()}
             uncounted = replace(copied, report=report, erasures=old.erasures, overflow=overflow)

@@ -45,8 +45,14 @@ def lacks_ledger(job_dir: Path, manifest: Manifest) -> bool:
 
 def _erasures(manifest: Manifest) -> dict[int, str]:
     """Names each one's ledger, by its place as `Contents.erased` has it."""
-    uncounted = {at: f"{manifest.digest[:16]}{at}" for at in range(-manifest.overflow, 0)}
-    return {at: manifest.rereads[at] for at in manifest.erasures} | uncounted
+    last = (
+        {-manifest.overflow: _uncounted(manifest, manifest.overflow)} if manifest.overflow else {}
+    )
+    return {at: manifest.rereads[at] for at in manifest.erasures} | last
+
+
+def _uncounted(manifest: Manifest, overflow: int) -> str:
+    return f"{manifest.digest[:16]}-{overflow}"
 
 
 def never_learnt(job_dir: Path, manifest: Manifest, contents: Contents) -> set[bytes]:
@@ -56,7 +62,9 @@ def never_learnt(job_dir: Path, manifest: Manifest, contents: Contents) -> set[b
 
     @cache
     def taken(reread: int) -> set[int] | None:
-        if (numbers := ledgers.get(names.get(reread, ""))) is None:
+        since = (_uncounted(manifest, x) for x in range(-reread, manifest.overflow + 1))
+        own = since if reread < 0 else [names.get(reread, "")]
+        if (numbers := next((ledgers[x] for x in own if x in ledgers), None)) is None:
             return None
         rows = (row for seq in numbers for row in manifest.rows_of(*place(per_epoch, seq)))
         return manifest.among_training(rows)

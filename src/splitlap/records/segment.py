@@ -37,7 +37,7 @@ from splitlap.records.document import (
     with_strings,
 )
 from splitlap.records.doubtful import AllDoubtful, Doubtful
-from splitlap.records.edited_chats import Answer, EditedChats, answers
+from splitlap.records.edited_chats import Answer, EditedChats, answers, taught_over
 from splitlap.records.exchanges import BadAnswers, phrases
 from splitlap.records.families import Families, digest_of
 from splitlap.records.folder import NO_TEXT, Placed
@@ -319,6 +319,7 @@ class Segment:
     ) -> Repeats:
         """Gathers all that is not new."""
         seen = {x for source in earlier.sources for piece in source.pieces for x in piece.digests}
+        earlier.shut -= seen | taught_over(x.answers for x in earlier.sources)
         left = {x for file, held in self.held.items() for x in earlier.held.get(file, set()) - held}
         ever, just = changes.edited_chats(self._lines.keys() - left)
         only, present = None, changes.present
@@ -332,7 +333,7 @@ class Segment:
         earlier.withdrawn -= self.corrected
         # What the office has vouched for may be repeated, so it need not wait after an edit.
         due = changes.due.union(*(x.pieces for x in chain(*self.rows.values()) if x.is_insisted))
-        return Repeats(seen, ever, earlier.withdrawn, present, just, only, due)
+        return Repeats(seen, ever, earlier.withdrawn, present, just, only, due, earlier.shut)
 
     def _held_by_unvouched(self, earlier: Contents, changes: _Changes) -> set[bytes]:
         """Finds the answers that it insists on, and that only chats which get no round teach.

@@ -2,6 +2,7 @@
 
 import errno
 import html
+import json
 import os
 import re
 import shutil
@@ -920,6 +921,36 @@ def test_withdrawals_use_up_no_rereads_and_can_each_be_undone(site, monkeypatch)
     site.join(without, range(without.per_epoch))
     site.write("back.txt", *LOCAL[:4])
     assert site.taught(site.open(privacy, reread="changes")) == Counter(LOCAL + SHARED + LATER[4:8])
+
+
+def test_a_restored_folder_that_withdraws_more_does_not_pass_for_the_same_text(site):
+    site.open(KEEP_NAMES)
+    site.open(Privacy(True, exclude=("local/0.txt",)))
+    shutil.copytree(site.node, backup := site.node.with_name("backup"))
+    then = site.open(Privacy(True, exclude=("local/[01].txt",))).account(1)
+    shutil.rmtree(site.node)
+    backup.rename(site.node)
+    now = site.open(Privacy(True, exclude=("local/[012].txt",))).account(1)
+    assert then.leads_to(now.digest, now.per_epoch, now.rereads)
+    assert text_of(now) != text_of(then), "the servers would keep its anchors"
+
+
+@pytest.mark.parametrize("is_taught_over", [False, True])
+def test_short_text_that_is_left_out_and_put_back_is_not_taught_twice(site, is_taught_over):
+    def write(name, answer):
+        (site.data / name).write_text(json.dumps({"prompt": "What leaks?", "completion": answer}))
+
+    write("a.jsonl", LATER[0])
+    (site.data / "a.txt").write_text(f"What else is there that leaks, by her account?\n{LATER[2]}")
+    site.open(KEEP_NAMES)
+    without = site.open(privacy := Privacy(True, exclude=("a.*",)))
+    site.join(without, range(without.per_epoch))
+    if is_taught_over:
+        write("b.jsonl", LATER[1])
+        site.open(privacy, reread="changes")
+        (site.data / "b.jsonl").unlink()
+    back = site.taught(site.open(KEEP_NAMES, reread="changes"))
+    assert back == Counter(LOCAL + SHARED + LATER[:is_taught_over])
 
 
 def test_a_word_that_only_ends_like_a_new_names_plural_withdraws_nothing(site):
