@@ -125,6 +125,15 @@ def pieces_ordered(leader, needed, seconds=0):
     return count
 
 
+def test_a_check_that_comes_after_its_office_has_reread_is_not_of_the_new_text():
+    leader = having_taught(1)
+    assert leader.evaluator.check(leader.measures.record, 1000)
+    leader.directory.texts["a"] = Texts(chat_batches=1, chats_digest="new")
+    own = OfficeMarks(answers=marks(40), census=Census(40, digest="old"))
+    leader.from_shard("server", Scored({}, {"a": own}), 1000)
+    assert leader.evaluator.standings()["a"].state == "unchecked"
+
+
 def having_taught(steps, max_seconds=None):
     leader = chatting("a")
     record = leader.measures.record

@@ -786,6 +786,11 @@ class Evaluator:
         voters = self._voters()
         return speak_for(len(able), voters) and not scored.speaks_for(voters)
 
+    def _is_of_its_chats(self, office: str, own: marks.OfficeMarks) -> bool:
+        """It may have reread while its server waited for the others' counts."""
+        texts = self.directory.texts.get(office)
+        return texts is None or own.census is None or own.census.digest == texts.chats_digest
+
     def _gather(self, record: Record, part: t.Scored, now: float) -> None:
         if not self._outdated.isdisjoint([*part.scores, *part.marks]):
             return
@@ -794,7 +799,8 @@ class Evaluator:
                 subject = self._subject(record)
                 self._passes = record, subject.passes if subject else self.measures.passes(record)
             passes = self._passes[1]
-            self.history = self.history.with_checks(record.weights_from, passes, part.marks)
+            current = {x: own for x, own in part.marks.items() if self._is_of_its_chats(x, own)}
+            self.history = self.history.with_checks(record.weights_from, passes, current)
         if self._order.is_check:
             return
         texts = {client: self._text_of(client) for client in part.scores}
