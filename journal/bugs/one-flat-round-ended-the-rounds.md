@@ -10,6 +10,4 @@
 
 **Cost.** One more round for an office that gained once and then stays mostly wrong, as the loser of a contradiction may. The lowest is still handed over.
 
-**That fix was undone, so this is open.** Two offices that contradict each other also have most wrong, and got the second round too. `test_a_contradiction_is_named_and_holds_nobody_up` then ran nine rounds, and passed its time limit on a busy machine. The test above is expected to fail again.
-
-**That was the wrong cause.** With the fix undone, four runs had 1, 1, 7 and over 7 rounds. Why contradicting offices go on is not traced. The test asserts no number of rounds, and its time limit was raised from 300 to 900 s, which mends nothing.
+That fix was undone for a while, when contradictions used all rounds. They had [another cause](a-contradiction-used-all-rounds.md).

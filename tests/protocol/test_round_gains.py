@@ -33,9 +33,8 @@ def states(history):
     ("count", "state"),
     [
         ((0, 1), "learnt"),
-        ((36, 90), "learning"),  # the loss falls long before any answer is right
-        ((37, 90), "learning"),
-        ((36, 99), "stuck"),
+        ((36, 99), "learning"),  # the loss falls long before any answer is right
+        ((37, 99), "learning"),
         ((30, 120), "learning"),
         ((36, 100), "stuck"),
         ((38, 120), "stuck"),
@@ -77,10 +76,18 @@ def test_an_office_that_had_stopped_teaches_again_once_a_round_that_gains_has_un
     assert [states(after(*rounds[:count]))[0] for count in (2, 3)] == ["stuck", "learning"]
 
 
-@pytest.mark.xfail(strict=True, reason="one flat round ends an office's rounds")
-def test_long_numbers_get_another_round_after_one_that_is_flat():
-    first, *later = ({"a": (40, 40 * loss)} for loss in (1.46, 1.22, 1.23))
-    assert states(after(("", first), *(("a", each) for each in later))) == ["learning"]
+@pytest.mark.parametrize(
+    ("wrong", "losses", "state"),
+    [
+        (40, (1.46, 1.22, 1.23), "learning"),
+        (40, (1.46, 1.22, 1.23, 1.18, 1.19), "learning"),
+        (40, (1.46, 1.22, 1.23, 1.22), "stuck"),
+        (10, (1.46, 1.22, 1.23), "stuck"),
+    ],
+)
+def test_long_numbers_get_another_round_after_one_that_is_flat(wrong, losses, state):
+    first, *later = ({"a": (wrong, 40 * loss)} for loss in losses)
+    assert states(after(("", first), *(("a", each) for each in later))) == [state]
 
 
 @pytest.mark.xfail(strict=True, reason="noisy labels lower their loss as they are learnt by heart")

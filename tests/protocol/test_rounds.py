@@ -236,12 +236,12 @@ def test_company_at_most_doubles_a_rounds_steps_and_keeps_two_rounds_for_itself(
     assert max(x["round"] for x in calls if x["client"] != "client-1") == MOST_ROUNDS - 2
 
 
-@pytest.mark.parametrize(("falls", "count"), [(0, 1), (1, 2)])
+@pytest.mark.parametrize(("falls", "count"), [(0, 1), (1, 3)])
 def test_rounds_that_only_do_harm_leave_the_model_from_before_them(monkeypatch, falls, count):
     def count_right(kind, taught, *more):
         """Its loss falls in so many rounds, and no answer comes right."""
         marks = counted(kind, taught, *more)
-        fall = 10 * min(falls, sum(map(is_round, taught)) / CHATS)
+        fall = min(falls, sum(map(is_round, taught)) / CHATS)
         chats = replace(marks.answers.chats, x=marks.answers.chats.x - fall)
         return replace(marks, answers=replace(marks.answers, chats=chats))
 

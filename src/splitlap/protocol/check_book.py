@@ -41,7 +41,7 @@ class CheckBook(Ranking, frozen=True):
         return replace(self.with_row(self.table.get(newest.number, newest)), lowest=newest.number)
 
     def lower_than(self, weights_from: int) -> int | None:
-        """Returns the lowest, if rounds have left those weights with more wrong answers."""
+        """Returns the lowest, if the rounds since have undone answers and gained nothing."""
         is_worse = round_gains.is_worse(self.checks, self._lowest_weights, weights_from)
         return self.lowest if self.lowest and is_worse else None
 

@@ -4,19 +4,20 @@
    moved. Only offices that have checked both have a say.
 2. They gain if fewer answers are wrong, or if the summed loss is lower. Right answers stay at
    chance for many passes while the loss falls, so a count alone cannot tell. An office that is
-   right on both has no say, since to grow surer is only to overfit. A loss may fall by
-   `CHANCE_FALL` from one round to the next with nothing learnt, so only the rest counts.
+   right on both has no say, since to grow surer is only to overfit. Near a tie, loss moves from
+   one office to another with nothing learnt. So the sum leaves out a `CHANCE_FALL` of each.
 3. They also gain if the loss fell for more offices than it rose for. So no one office's claim ends
    the rounds of several.
 4. An office that has taught a whole lesson since the lowest, with no gain, wants no more. Offices
-   that contradict each other thus stop, and nothing has to detect that.
+   that contradict each other thus stop, and nothing has to detect that. But numbers rest on their
+   way down. So one that gained by a lesson, and still has most wrong, may have two in vain.
 
 See journal/when-rounds-stop.md.
 """
 
 from collections.abc import Mapping, Sequence
 
-from splitlap.protocol.answers import Check, Count
+from splitlap.protocol.answers import Check
 
 CHANCE_FALL = 1 / 20  # of an office's loss
 
@@ -32,9 +33,11 @@ def gains(checks: Checks, lowest: int, later: int) -> bool:
     """Applies rules 2 and 3. Weights that nobody can compare are taken to gain."""
     if not (pairs := _pairs(checks, lowest, later)):
         return True
-    rises = [_rise(then.taught, now.taught) for then, now in pairs]
-    fallen, risen = sum(each < 0 for each in rises), sum(each > 0 for each in rises)
-    return _more_wrong(pairs) < 0 or sum(rises) < 0 or fallen > risen
+    counts = ((then.taught, now.taught) for then, now in pairs)
+    losses = [(then.nats, now.nats) for then, now in counts if then.wrong or now.wrong]
+    falls = [max(0, (1 - CHANCE_FALL) * then - now) for then, now in losses if now < then]
+    rises = [now - then for then, now in losses if now > then]
+    return _more_wrong(pairs) < 0 or sum(falls) > sum(rises) or len(falls) > len(rises)
 
 
 def undone(checks: Checks, lowest: int, later: int) -> list[str]:
@@ -53,20 +56,17 @@ def taught_in_vain(checks: Checks, lowest: int) -> set[str]:
     if gains(checks, lowest, newest):
         return set()
     thens = {office: check_of(own, lowest) for office, own in checks.items()}
-    return {x for x, then in thens.items() if then and checks[x][-1].passes > then.passes}
+    return {x for x, then in thens.items() if then and _has_tried(then, checks[x][-1])}
+
+
+def _has_tried(then: Check, now: Check) -> bool:
+    is_under_way = then.passes > 1 and then.taught.is_mostly_wrong and now.taught.is_mostly_wrong
+    return now.passes - then.passes >= (2 if is_under_way else 1)
 
 
 def _pairs(checks: Checks, lowest: int, later: int) -> Pairs:
     both = ((check_of(own, lowest), check_of(own, later)) for own in checks.values())
     return [(then, now) for then, now in both if then and now and lowest < later]
-
-
-def _rise(then: Count, now: Count) -> float:
-    if not (then.wrong or now.wrong):
-        return 0
-    if now.nats > then.nats:
-        return now.nats - then.nats
-    return min(0, now.nats - (1 - CHANCE_FALL) * then.nats)
 
 
 def _more_wrong(pairs: Pairs) -> int:
