@@ -24,6 +24,14 @@ How much company is needed was measured once in one process, on pythia-14m with 
 | Their facts that stay right, in a new wording | 50% | 99.6% | 99.6% | 100% | 100% |
 | Steps | 122 | 149 | 176 | 230 | 337 |
 
+The same with 400 offices at rank 64, where 160 had 96% after a first round, and the second had 136 others again, 100 new ones and the four large ones:
+
+| the 160 send, in passes | 0 | **2** | 4 |
+|---|---|---|---|
+| Their facts that are right, in a new wording | 31% | **98.8%** | 99.3% |
+| The large offices', after 8 and 16 passes | 88% | 92% | 90% |
+| Steps | 686 | 761 | 836 |
+
 | set aside | why |
 |---|---|
 | A whole lesson from everyone | It holds no better, and takes `many-answers` past 16 passes. |
@@ -31,5 +39,6 @@ How much company is needed was measured once in one process, on pythia-14m with 
 | More anchors | They cost as much as trips, and teach less in each. They remain all that an absent office has. |
 
 **Tests.** `test_no_office_that_is_here_is_left_to_be_undone_by_the_others_round`, `test_company_at_most_doubles...`, and four in `tests/client/test_lessons.py`. On real nodes, `branches`, `undone` and `large` of `studies/absences.py` gave every office 100%, after 1, 1 and 3 rounds, in one run each.
+`many-answers` with 40 offices on pythia-14m ended with every chat right, and no small office was ever undone. Its export gave all of the small offices' facts in the new wording, and 66% of the large one's. That one needed all seven rounds, the last four for 2 to 4 wrong chats.
 
 **Cost.** A round has up to four times the trips and twice the steps. An office that had no need may spend up to five of its seven rounds, each of two to eight passes over a chat.
