@@ -38,3 +38,14 @@ In a second run, under `tracemalloc`, Python's own allocations were 16 MiB of 67
 So no copy escapes the budget, and the manual's 0.1 MiB an office was too low. It now says 0.2. At that rate 300 offices are 57 of the 111 MiB. The run with whole layers was not repeated.
 
 **Not done.** Feeding those buffers a record at a time might spare a quarter of that, at a cost on every read. With 400 offices on 16 servers, it would be about 1 MiB a server.
+
+## Against what `plan` lists
+
+`plan` adds the model, the adapter's copies and the connections to the budget. One server of `benchmarks.many_offices` took in 400 light offices that were all started at once, with a model of width 256. One run each, in MiB of resident memory, sampled five times a second.
+
+| | budget | offices in | peak | `plan`, at that budget |
+|---|---|---|---|---|
+| LoRA at rank 16 | 32 | 400, in 92 s | 578 | 670 |
+| Whole layers | 96 | 343, when the run was ended after 180 s on two crowded cores | 644 | 899 |
+
+`plan` refuses both budgets as too small for so many anchors, so its figures are those for 48 and 123, less the difference. These runs ended with the arrivals, and trained little. The main job's servers peaked at 16.8 GiB through all their faults, where it lists 22 to 24.

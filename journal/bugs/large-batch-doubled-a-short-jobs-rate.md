@@ -14,9 +14,10 @@ Held-out losses from `learning_rule.py` at rank 128, with the decay of 28 versio
 | Random, 6 layers of 512: after 8 steps | 3.01 | 2.59 | 2.66 |
 | Random, 4 layers of 2,048: after 4 | 3.03 | 2.77 | 2.67 |
 | **phi-1_5:** after each step | 3.19 | 3.05 **4.06** 3.44 3.38 3.45 | 3.07 3.04 3.08 3.06 2.99 |
+| phi-1_5, with 8,192 tokens a version | 3.19 | | 3.06 3.13 3.08 3.02 2.95 |
 | Random, 24 layers of 2,048: likewise | 2.99 | 3.02 3.04 3.64 **4.79** | 2.91 2.96 3.23 3.43 |
 
-So no narrow model shows it. The last row also rises at 1.5e-3 with no lag (2.96 3.24 3.61 3.56). Random weights of that depth bear less than real ones, and a timing run on them still needs a rate of its own.
+So no narrow model shows it. The last row also rises at 1.5e-3 with no lag (2.96 3.24 3.61 3.56). Random weights of that depth bear less than real ones, and a timing run on them still needs a rate of its own. phi-1_5 was not run at the real batch of 65,536 tokens.
 
 **Fix.** The batch only makes up for the job's length, and never raises the rate above a short job's.
 

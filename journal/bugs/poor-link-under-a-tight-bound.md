@@ -29,5 +29,6 @@ A wrong answer is worse than a wait, so it was left out. Letting the poor office
 **Cost.** Under a limit with K under 3, an office whose trips outlast K checkpoints now saves only at the end. In the simulator it had saved 5 to 9 steps in 900 s, with over 200 s between saves.
 
 **Left.** The others still stand idle for part of a slow trip. A job can pass its limit by one or two of that office's trips.
+To hang up on it at the limit was not built: it would lose its unmerged steps, and the job would still wait for its last score.
 
 **Tests.** `tests/protocol/test_poor_links.py`, and `test_a_poor_link_does_not_hold_up_saves_under_a_tight_bound`.

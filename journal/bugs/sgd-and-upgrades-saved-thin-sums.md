@@ -22,6 +22,13 @@
 
 **Tests.** `test_nor_under_plain_sgd_where_it_keeps_its_whole_weight` attacks one micro-batch, with and without the noise. `test_system_saved_sums.py` stops a lone office's job. `test_last_release.py` looks at a checkpoint while all offices are old. `benchmarks.record` takes the noise out of each change, and has no exception for SGD any more.
 
-**Cost.** SGD's shared block is its gradients' sum only but for that noise, so tests that count micro-batches in the weights turn the noise off.
+**Cost.** SGD's shared block is its gradients' sum only but for that noise, so tests that count micro-batches in the weights turn the noise off. `learning_rule.py` with the noise patched in, on pythia-14m at rank 16 for 60 versions of 11 trips, one seed each:
+
+| every merge is thin | rate | gain with no noise | with it |
+|---|---|---|---|
+| One in 12 versions, with 0.6 of its cover | 0.01 | 0.0711 | 0.0703 |
+| One in 2, with a tenth | 0.05 | 0.0790 | 0.0706 |
+
+So it costs 1% of the gain, and 11% if checkpoints come ten times in a cover. The first row diverged at 0.05, with the noise and without.
 
 **Left.** While a server of an earlier release is a member, it saves such sums by its own code, and all must step alike.
