@@ -3,7 +3,6 @@
 import asyncio
 import shutil
 import signal
-from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -12,6 +11,7 @@ from snapshots import open_snapshot
 
 from splitlap.cli.main import main
 from splitlap.client import preparation
+from splitlap.client.dialler import OfficeOptions
 from splitlap.errors import RunError, UserError
 from splitlap.job import FIRST_JOB, Job, Local, Model, Train, with_settings
 from splitlap.lab import run
@@ -23,6 +23,7 @@ from splitlap.lab.summary import summarise
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.model_files import fingerprint
 from splitlap.operator.opening import open_cluster
+from splitlap.protocol.messages import Settings
 from splitlap.protocol.status import Status
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import Snapshot
@@ -92,11 +93,11 @@ def test_a_signal_as_one_mode_ends_stops_the_comparison(tmp_path, monkeypatch, n
 
 def test_an_office_notices_a_base_that_was_replaced_while_it_read(job, tmp_path, monkeypatch):
     base = tmp_path / "base"
-    settings = SimpleNamespace(job=job, model=fingerprint(base))
+    settings = Settings(job, fingerprint(base), [])
     monkeypatch.setattr(preparation, "office_snapshot", lambda *_, **__: replace_weights(base))
     monkeypatch.setattr(preparation, "office_test", lambda *_: None)
     with pytest.raises(RunError, match="has changed since"):
-        preparation.prepare(SimpleNamespace(model=base, folder=tmp_path, reread=""), settings)
+        preparation.prepare(OfficeOptions(tmp_path / "invite", tmp_path, model=base), settings)
 
 
 def test_a_server_notices_a_base_that_was_replaced_while_it_waited(job, tmp_path, monkeypatch):
