@@ -42,3 +42,21 @@ The same with 400 offices at rank 64, where 160 had 96% after a first round, and
 `many-answers` with 40 offices on pythia-14m ended with every chat right, and no small office was ever undone. Its export gave all of the small offices' facts in the new wording, and 66% of the large one's. That one needed all seven rounds, the last four for 2 to 4 wrong chats.
 
 **Cost.** A round has up to four times the trips and twice the steps. An office that had no need may spend up to five of its seven rounds, each of two to eight passes over a chat.
+
+## Offices that are away
+
+They have only anchors. In the run above, offices with about six anchor passes kept 6 of their 20 chats, those with ten kept 17, and those with fifteen kept 19.6. Passes follow the drift that the last one found, so an office that was last seen early, or on its prose, got few more.
+
+A third of the passes look at each office in turn. In a round, those now come eight times as often to an idle office with vouched chats, and ask those chats. That costs no pass.
+In one process, with the 400 offices above, the 160 were held by an imitation of those draws, whose targets were their labels. One run each:
+
+| | passes of the least seen twentieth | the 160's facts | the pupils' facts |
+|---|---|---|---|
+| Before | 11 | 93% | 93% |
+| Now | 15 | 97.5% | 97 to 99.6% |
+
+The test is `test_a_round_looks_mostly_at_idle_offices_answers_and_at_each_in_turn`. It has not run at full size.
+
+## What the fix broke
+
+The independent test of answers found both. A round that was cut short asked for the last check of a pupil that had just taken text back, and had none: `test_offices_that_return_late...` has that case. And `accept` said that chats are repeated only if the office's own are not learnt.

@@ -402,10 +402,23 @@ def test_rounds_get_the_end_of_a_limit_and_never_pass_it():
     assert limit <= result.status.tokens_saved < 1.02 * limit
 
 
-@pytest.mark.parametrize(("gather_seconds", "calls"), [(60, 3), (5, 4)])
+@pytest.mark.parametrize(
+    ("gather_seconds", "calls", "withdraws"), [(60, 3, False), (5, 4, False), (5, 4, True)]
+)
 def test_offices_that_return_late_from_a_resume_share_the_last_round(
-    monkeypatch, gather_seconds, calls
+    monkeypatch, gather_seconds, calls, withdraws
 ):
+    def cut_short(rounds):
+        """One that has taken text back in mid-round has no check."""
+        offices, history = real(rounds), rounds._evaluator.history
+        checks = history.checks | dict.fromkeys(offices, ())
+        rounds._evaluator.history = replace(history, checks=checks)
+        return offices
+
+    real = Rounds._cut_short
+    if withdraws:
+        monkeypatch.setattr(Rounds, "_cut_short", cut_short)
+
     def finished(leader, finish):
         if finish.ending == "stopped":
             monkeypatch.setattr(rounds, "LAST_SHARE", 1)  # as by a new limit, which is near

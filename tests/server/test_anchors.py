@@ -253,6 +253,19 @@ def test_a_pupil_is_held_on_its_prose_alone_and_to_what_it_was_before_its_rounds
     assert (server.targets("a"), server.targets("a", is_chat=True)) == ({b"0"}, {b""})
 
 
+def test_a_round_looks_mostly_at_idle_offices_answers_and_at_each_in_turn():
+    server, idle, pupils = Server(chats=[3]), "abcd", frozenset("efghijklmnop")
+    for office in *idle, *pupils:
+        server.teach(office, *range(4))
+        next(x for x in server.kept.samples[office].anchors if x.is_chat).vouched = b"\1"
+    looks = []
+    for _ in range(80):
+        server.close([*idle, *pupils], anchors=1, looks=1, pupils=pupils)
+        looks += (x for x in server.run() if isinstance(x, AnchorPass))
+    at_answers = [each.office for each in looks if each.anchor.vouched]
+    assert min(map(at_answers.count, idle)) >= 12 and {x.office for x in looks} >= pupils
+
+
 def test_vouched_answers_are_held_to_the_first_choice_only_if_their_office_found_them_right():
     server = Server(chats=[0, 1])
     for office in "ab":

@@ -171,8 +171,8 @@ def describe_passes(settings: Settings, max_epochs: int | None = None) -> str:
         words += f", and over your chats {_times(train.most_passes)}"
     if (more := min(asked.most_passes, max_epochs or asked.most_passes) - asked.epochs) > 0:
         words += (
-            ". If your chats' answers are not learnt by then, it goes over those up to "
-            f"{counted(more, 'more time')}"
+            ". If any office's answers are not learnt by then, it goes over your vouched chats "
+            f"up to {counted(more, 'more time')}"
         )
     return f"{words}."
 

@@ -251,8 +251,10 @@ class Rounds:
         return pupils if self._can_afford(sum(map(self._lesson, pupils))) else set()
 
     def _lesson(self, office: str) -> int:
+        if rest := self._rest(office):  # it has no check if it has just taken text back
+            return rest
         planned = self._evaluator.history.checks[office][-1].taught.lesson
-        return self._rest(office) or planned or self._book.offers[office].chats
+        return planned or self._book.offers[office].chats
 
     def _rounds_left(self, office: str) -> int:
         return self._book.rounds_left(office, self._measures.most_rounds)

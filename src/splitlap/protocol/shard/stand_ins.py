@@ -5,7 +5,9 @@ gradient joins only through `finish`, within the job's lag and K, and with a lin
 
 Few anchors run in a version, so most are drawn from the offices that the model has lately drifted
 from. They have equal weights, since unbiased ones pull back too weakly. The rest look at each
-office in turn, since an answer can go within four steps. See journal/crew.md and anchors.md.
+office in turn, since an answer can go within four steps. In a round, most of those looks are at
+idle offices' vouched chats, which its like questions undo first.
+See journal/crew.md and anchors.md.
 
 An anchor's target is made once, from the weights that its office left: its *teacher*. A crowd may
 leave at once, so a target is made only when it is drawn, for each anchor that ran, or on a server
@@ -17,7 +19,7 @@ office has found its vouched answers right, they are held to the teacher's first
 
 from collections import defaultdict, deque
 from collections.abc import Collection
-from heapq import nsmallest
+from heapq import nlargest
 from itertools import count, zip_longest
 from random import Random
 from typing import NamedTuple
@@ -33,6 +35,7 @@ from splitlap.protocol.shard.pipeline import Pipeline
 from splitlap.protocol.shard.session import Session
 
 MOST_TEACHERS = 2  # each is a copy of the weights
+LOOKS_AT_ANSWERS = 8  # for each look at another office
 
 
 class Draw(NamedTuple):
@@ -74,12 +77,12 @@ class StandIns:
         usable = {office: anchors for office, anchors in usable.items() if anchors}
         self._plan_targets(usable, newly_idle)
         self._draws = [x for x in self._draws if x.office in usable and self._is_in_time(x.version)]
-        chosen = self._choose({x: close.held[x] for x in usable}, close)
+        chosen = self._choose(usable, close)
         is_behind = any(isinstance(each, AnchorPass) for each in self._running)
         if is_behind and pipeline.spares_cores and pipeline.loans.is_slow:
             return  # that one joins this version, which would wait for a second beside it
-        for office, weight in chosen:
-            anchor = self._pick(usable[office])
+        for office, anchors, weight in chosen:
+            anchor = self._pick(anchors)
             self._draws.append(Draw(office, anchor, weight, pipeline.version))
             self._targets_earned += bool(anchor.target)
 
@@ -179,8 +182,11 @@ class StandIns:
         fresh = (x for x in sample.anchors if self.anchors.is_fresh(x, merges)) if sample else ()
         return [each for each in fresh if not (is_pupil and each.is_chat)]
 
-    def _choose(self, shares: dict[str, float], close: t.Close) -> list[tuple[str, float]]:
-        """Returns an office and a weight for each of the version's passes."""
+    def _choose(
+        self, usable: dict[str, list[Anchor]], close: t.Close
+    ) -> list[tuple[str, list[Anchor], float]]:
+        """Returns an office, the anchors to pick from and a weight, for each of the passes."""
+        shares = {office: close.held[office] for office in usable}
         unknown, total = max(self._drifts.values(), default=1), sum(shares.values())
         drifts = {office: self._drifts.get(office, unknown) for office in shares}
         self.drift = sum(shares[x] * drifts[x] for x in shares) / total if total else 0
@@ -188,18 +194,32 @@ class StandIns:
             return []
         pull = close.pull * min(1, total / sum(close.held.values()))
         looks = min(len(shares), close.looks)
-        looked = nsmallest(looks, shares, key=lambda office: self._looked_at.get(office, 0))
-        self._looked_at |= {office: next(self._looks) for office in looked}
+        looked = self._look_at(looks, usable).items()
         if looks == close.anchors:
-            return [(office, pull / looks) for office in looked]
+            return [(*each, pull / looks) for each in looked]
         odds = {office: shares[office] * (drifts[office] + t.LEAST_DRIFT) for office in shares}
         draws, all_odds = close.anchors - looks, sum(odds.values())
         rates = {office: draws * own / all_odds for office, own in odds.items()}
         of_looks = t.EXPLORING * pull if looks else 0
+        drawn = spread(rates, self._random.random())
         return [
-            *((x, (pull - of_looks) / draws) for x in spread(rates, self._random.random())),
-            *((office, of_looks / looks) for office in looked),
+            *((office, usable[office], (pull - of_looks) / draws) for office in drawn),
+            *((*each, of_looks / looks) for each in looked),
         ]
+
+    def _look_at(self, count: int, usable: dict[str, list[Anchor]]) -> dict[str, list[Anchor]]:
+        """Returns the offices whose turn it is."""
+        in_round = usable if self._pupils else {}
+        answers = {office: [x for x in own if x.vouched] for office, own in in_round.items()}
+        now = next(self._looks)
+
+        def urgency(office: str) -> int:
+            waited = now - self._looked_at.get(office, 0)
+            return LOOKS_AT_ANSWERS * waited if answers.get(office) else waited
+
+        looked = nlargest(count, usable, key=urgency)
+        self._looked_at |= {office: next(self._looks) for office in looked}
+        return {office: answers.get(office) or usable[office] for office in looked}
 
     def _pick(self, anchors: list[Anchor]) -> Anchor:
         """An office's prose, chats, vouched chats and lessons get equal odds, however many."""
