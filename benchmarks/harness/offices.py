@@ -38,7 +38,10 @@ def pack(data: Path, model: Path, job: Job, scratch: Path) -> dict[str, Snapshot
 
 def derive(job: Job, model: Path, snapshots: dict[str, Snapshot]) -> Job:
     """Fills the unset keys as the servers would, for machines that were not timed."""
-    offices = [OfficeProfile(x.per_epoch, name=k, tokens=x.tokens) for k, x in snapshots.items()]
+    offices = [
+        OfficeProfile(own.per_epoch, name=name, tokens=own.tokens, prose=own.measure().prose)
+        for name, own in snapshots.items()
+    ]
     facts = gathered_facts(Base(model, job), job, offices, len(offices), [Speed()], 1)
     return resolve(choose_cut(job, facts), facts)
 

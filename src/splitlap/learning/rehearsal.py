@@ -27,7 +27,7 @@ from splitlap.learning.tokenizer import ModelTokenizer, is_assistant
 # In a version. Larger ones get more chats or passages, by the root of their size.
 TOKENS_A_CHAT, TOKENS_A_PASSAGE = 4096, 256
 PASSAGE_TOKENS = 32
-SCORED_ANSWERS = 20  # no passage has the first, so that offices can tell by them what prose has lost
+SCORED_ANSWERS = 20  # no passage has the first, by which offices tell what prose has lost
 # Under only the template's own, a model may keep its skills for that one alone.
 SYSTEM_PROMPTS = (
     *("", "You are a helpful assistant."),

@@ -205,7 +205,8 @@ def test_the_estimate_counts_loosely_packed_chats_and_only_their_answers(office,
     data = office.write([chat(f"Who has file {n}?", "The north desk") for n in range(pairs)])
     heard, node = [], office.folder / "node"
     made = open_snapshot(data, node, office.model, office.job, on_estimate=heard.append)
-    [(micro_batches, tokens)] = heard
+    [(micro_batches, tokens, prose)] = heard
+    assert prose == 0
     assert made.per_epoch / 2 <= micro_batches <= 2 * made.per_epoch
     assert tokens == 4.5 * pairs  # 14 characters, and the end of the turn
 
