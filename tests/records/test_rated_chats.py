@@ -532,7 +532,9 @@ def test_prose_and_answers_beside_a_note_are_named():
 
 @pytest.mark.parametrize("name", ["a.jsonl", "a.csv"])
 def test_an_unread_yes_or_no_holds_its_row_back_until_the_office_rules_on_it(name):
-    values = True, False, "No.", "Nope", "disagree", "No - wrong date", "✗", {"sent": "no"}
+    assert not read(PAIR | {"needs_rewrite": True}, name=name)[0]
+    assert read(PAIR | {"partner_agrees": True}, name=name)[:2] == ([WRONG], [])
+    values = False, "No.", "Nope", "disagree", "No - wrong date", "✗", {"sent": "no"}
     for field in "partner_agrees", "would_send", "Verified (Y/N)", "is_rejected", "x7":
         for mark in ({field: value} for value in values):
             learnt, (reason,), _ = read(PAIR | mark, name=name)
@@ -552,6 +554,30 @@ def test_an_unread_yes_or_no_holds_its_row_back_until_the_office_rules_on_it(nam
 )
 def test_a_column_of_ticks_may_be_a_rating(column, values, taught):
     assert len(read(*(PAIR | {column: x} for x in values), name="a.csv")[0]) == taught
+
+
+@pytest.mark.parametrize(
+    "mark",
+    [
+        {"keep": 0},
+        {"metadata": {"valid": 0}},
+        {"would_send": "no", "train": True, "useful": "yes"},
+        {"would_send": "no", "helpful": "yes"},
+        {"would_send": "no", "correction": RIGHT},
+    ],
+)
+def test_only_label_or_approved_outweighs_an_unread_verdict(mark):
+    assert not read(PAIR | mark)[0]
+
+
+@pytest.mark.parametrize(
+    "form", ['Should not say "{}"', 'Wrong: "{}"', "{} [WRONG - check]", 'Remove the words "{}"']
+)
+def test_a_remark_that_quotes_the_answer_is_no_edit_of_it(form):
+    row = PAIR | {"completion": LEASE}
+    assert not read(row | {"correction": form.format(LEASE)})[0]
+    assert read(row | {"correction": f"{LEASE} Serve it on the landlord."})[0]
+    assert read(row | {"correction": LEASE.replace("must", "must not")})[0]
 
 
 def test_a_front_ends_own_switches_rate_nothing():
@@ -577,6 +603,7 @@ def test_a_front_ends_own_switches_rate_nothing():
         ("Excellent work", "Incorrect. You must give four weeks' notice."),
         ("Reviewed", "It is unclear, because the lease is silent on notice."),
         ("Do not use this", "Ask your landlord for a surrender instead."),
+        ("Forgot the court fee.", "Missed rent payments end that right, so give notice."),
         ("Utter drivel", "Include details of your new address in a written notice."),
         ("Typo in the date.", "We can mend a typo in the deed."),
     ],

@@ -46,6 +46,8 @@ class Kind(Enum):
     SUSPECT = auto()  # may be a rating, whatever it holds
     SUSPECT_SWITCH = auto()  # may be one, if it holds a yes or a no
     SUSPECT_FLAG = auto()  # likewise, but beside a note it is a fact of the matter
+    ASSENT = auto()  # such a flag, of which only a no may be against the answer
+    DISSENT = auto()  # or only a yes
     STATE = auto()  # most often about something else
     OTHER = auto()
 
@@ -61,10 +63,23 @@ FLAG_KINDS = {  # what true and false mean
     Kind.OBJECTION: (Rating.OFF, Rating.PLAIN),
     Kind.SWITCH: (Rating.PLAIN, Rating.OFF),
 }
+FACTS_OF_A_NOTE = {Kind.SUSPECT_FLAG: (0, 1), Kind.ASSENT: (0,), Kind.DISSENT: (1,)}
+HELD_BY = FACTS_OF_A_NOTE | {Kind.SUSPECT_SWITCH: (0, 1)}  # the flags that hold a row back
 AGAINST = {Rating.BAD, Rating.DOUBTED, Rating.OFF}
 WHOSE, ANSWER = "(?:user|human|overall|final|my)?", "(?:answer|response|reply)"
 IS = f"{WHOSE}{ANSWER}?(?:is|was)?"
 LEARNING = "(?:train|learn|fine.?tune?)(?:ing)?(?:on)?"
+JUDGE = "partner|lawyer|attorney|solicitor|reviewer|supervisor|expert|human|qa|qc|sme"
+ABOUT = rf"(?:{JUDGE}|{ANSWER}|is|was|by|[\W_])*"
+FOR = (
+    "(?:agree|concur|confirm|endorse|validate|verifie|clear|check)(?:e?d|s)?|checks.?out|valid"
+    "|vetted|sign(?:ed)?.?off|keep|used|sound|safe|happy|pleased|reliable|trust(?:ed|worthy)|true"
+    "|truthful|ok(?:ay)?|relevant|grounded|solved|fits|makes.?sense|qa|qc"
+)
+CONTRA = (
+    "(?:object|dispute|challenge|complain|discard)(?:e?d|s)?|false|harmful|nonsense|misleading"
+    "|needs.?(?:re)?work"
+)
 # Whole names, without what parts their words.
 KNOWN = {
     f"{WHOSE}(?:{ANSWER}|star|quality|feedback)?(?:rating|score|feedback|quality)": Kind.SCALE,
@@ -97,15 +112,16 @@ SUSPECTED = {
     r"(?<![a-z])(?:is|was|has|not|un)?(?:rated|like|voted?|stars|grade|reward|rank|reaction|kto)s?"
     r"(?![a-z])": Kind.SUSPECT,
     rf"(?:(?<![a-z])|for){LEARNING}(?![a-z])": Kind.SUSPECT_SWITCH,
+    # A verdict with no subject but the answer or its judge. In `fee_agreed` it is a fact.
+    rf"\A{ABOUT}(?:{FOR}){ABOUT}\Z": Kind.ASSENT,
+    rf"\A{ABOUT}(?:(?:not?|un|i[nr]|dis)[\W_]?(?:{FOR})|{CONTRA}){ABOUT}\Z": Kind.DISSENT,
     r"wrong(?!ful)|bad(?![go])|good(?!s|will)|error|mistake|poor|usable|useless|outdated|approved"
-    r"|accepted|agrees|verified|(?<![a-z])(?:is|has)?(?:pass(?:ed)?|invalid|fix)\Z": (
-        Kind.SUSPECT_FLAG
-    ),
+    r"|accepted|(?<![a-z])(?:is|has)?(?:pass(?:ed)?|invalid|fix)\Z": Kind.SUSPECT_FLAG,
     r"status|verdict|review|evaluation|judge?ment|rejected": Kind.STATE,
 }
 # An object of another name, such as `toxicity`, may turn round what its `label` means.
 HOLDERS = re.compile(r"meta(?:data)?|extra(?:_info)?|info|data|annotations?|user|human|\(outer\)")
-COUNTERS = r"(?:id|idx|index|no|number|count|turn|version|temperature)\Z"
+COUNTERS = r"(?:id|idx|index|no|number|count|page|turn|version|temperature)\Z"
 EXPLICIT = "label", "kto_tag"  # one that is true settles a score or a remark beside it
 ROW_WEIGHTS = "weight", "train", "loss_weight", "sample_weight"
 # A table's `loss` or `training` may be about something else.
@@ -195,20 +211,22 @@ def tick_columns(rows: Sequence[Row]) -> set[str]:
     names = {name for row in rows for name in row if not re.search(COUNTERS, name)}
     values = {name: {_word(row.get(name)) for row in rows} for name in names}
     return {
-        name for name, own in values.items() if 1 < len(own) < len(rows) and own <= {*TICKS, ""}
+        name
+        for name, own in values.items()
+        if 1 < len(own) < len(rows) and own <= {*TICKS, *NOTHING, "", "?"}
     }
 
 
 def is_ruled_on(fields: Row) -> bool:
-    """Whether the row says in so many words that its answer is to be given."""
-    plain = (kind_of(x.field) for x in marks(fields) if x.rating is Rating.PLAIN)
-    return any(kind in (Kind.VOUCHING, Kind.SIGN_OFF, Kind.SWITCH) for kind in plain)
+    """Whether the row says in so many words that its answer is a good one."""
+    own = {name: fields.get(name) for name in (*EXPLICIT, "approved")}
+    return any(mark.rating in (Rating.GOOD, Rating.PLAIN) for mark in marks(own))
 
 
 def may_rate_a_note(name: str, value: Any) -> bool:
     """A case list has such columns as Bad Debt, and such values as "Bad"."""
     is_word = isinstance(value, str) and _word(value) in ("bad", "wrong", "incorrect")
-    return kind_of(name) is not Kind.SUSPECT_FLAG and not (is_word and kind_of(name) is Kind.OTHER)
+    return kind_of(name) not in FACTS_OF_A_NOTE and not (is_word and kind_of(name) is Kind.OTHER)
 
 
 @lru_cache(maxsize=1024)
@@ -282,9 +300,11 @@ def _rating(kind: Kind, word: str) -> Rating:
     if word in NOTHING or word == "none":
         return Rating.PLAIN if kind in FLAG_KINDS else Rating.NONE
     if kind not in FLAG_KINDS:
-        is_held = kind in (Kind.SUSPECT_FLAG, Kind.SUSPECT_SWITCH) and word in TICKS | FLAGS.keys()
+        is_held = kind in HELD_BY and (number in HELD_BY[kind] or word in ("x", "-1", *CROSSES))
         if kind in (Kind.MASK, Kind.SUSPECT) or is_held:
             return Rating.UNCLEAR
+        if kind in HELD_BY and number in (0, 1):
+            return Rating.PLAIN
         is_blamed = BLAME.fullmatch(word) or (leaning is False and kind is not Kind.OTHER)
         return Rating.DOUBTED if is_blamed else Rating.NONE
     yes, no = FLAG_KINDS[kind]

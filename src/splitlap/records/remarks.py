@@ -8,14 +8,30 @@ from functools import cache
 from pathlib import Path
 
 WEIGHTS = Path(__file__).with_name("remark_words.txt")
+SAY = "(?:say|mention|cite|quote|explain|answer|address|ask|warn|refer|promise|advise|state)"
+# What the answer did or should do. The weights miss these where a word of the law follows.
+OPENING = re.compile(
+    r"\W*(?:(?:this|that|it)(?:'s| is| was)? )?(?:(?:a bit|way|far|much) )?(?:"
+    r"too (?!late|early|soon|few|many|old|young)|(?:forg[eo]ts?|omit(?:s|ted)|le(?:ft|aves) out) "
+    r"|miss(?:e[sd]|ing) the |(?:cites|quotes|says|lacks) (?!(?:are|is|must|for|of)\b)"
+    rf"|(?:should|ought to|needs to|do(?:es)?|did|fail(?:s|ed) to)(?:n't| not)? (?:have )?{SAY}"
+    r"|(?:should|could)(?:n't)? (?!(?:your?|s?he|they|we|it|the|there|an?|any|\w+ be)\b)"
+    r"|never say (?!any)|(?:mention|fix) the |out.of.date\b|hallucinat"
+    r"|(?:wrong|incorrect): *[\"\u201c])"
+)
 
 
 def is_remark(text: str, answer: str) -> bool:
-    """An edit of the answer is none, whatever its words."""
-    new, old = _spelling(text), _spelling(answer)
-    if 2 * len(new & old) > max(len(new), len(old)):
+    """Takes both in lower case. An edit is none, but what stands around the whole answer may be."""
+    if OPENING.match(text.replace("\u2019", "'")) and not OPENING.match(answer):
+        return True
+    new, old, whole = _spelling(text), _spelling(answer), answer.rstrip(".")
+    if " " in whole and whole in text and (around := words_of(text.replace(whole, " "))):
+        words = around
+    elif 2 * len(new & old) > max(len(new), len(old)):
         return False
-    words = words_of(text)
+    else:
+        words = words_of(text)
     return not words or sum(_weights().get(word, 0) for word in words) > 0
 
 

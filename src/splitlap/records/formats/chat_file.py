@@ -26,12 +26,15 @@ from splitlap.records.fields import (
 from splitlap.records.formats.found import CHECK, Numbered
 from splitlap.records.front_ends import EXPORTED
 from splitlap.records.ratings import (
+    FLAG_KINDS,
     ROW_WEIGHTS,
     WEIGHTS,
+    Kind,
     Rating,
     is_against,
     is_ruled_on,
     is_verdict,
+    kind_of,
     marks,
     may_rate_a_note,
     tick_columns,
@@ -51,7 +54,7 @@ FRAMES = {"role", "from", "type", "tool_calls", "function_call", "enable_thinkin
 WORDS = {*layouts.CONTENTS, *TEXTS, *TITLES, "doc_id", "tool_call_id"}
 # A yes or no in these is about a request, a list of chats or a source, and never about an answer.
 NO_RATINGS = {"stream", "stream_options", "store", "logprobs", "parallel_tool_calls", "pinned"}
-NO_RATINGS |= {"archived", "response_format", layouts.SETTINGS, layouts.OUTER, *EXCERPTS}
+NO_RATINGS |= {"archived", "usage", "response_format", layouts.SETTINGS, layouts.OUTER, *EXCERPTS}
 # The names of ids, from those of one answer to those of a whole chat.
 IDS = "message|msg|answer|response|reply|completion", "chat|conversation|row|question|run", ""
 
@@ -74,8 +77,11 @@ class ChatFile:
         fields, said = named(row), "\n".join(_as_written(chat))
         unread = [*_unread(fields, said)]
         verdicts = (x for x, value in unread if x in self._ticked or _has_verdict(x, value))
-        is_plain = EXPORTED not in fields and any(each.learnt for each in chat.messages)
-        if is_plain and (name := next(verdicts, None)) and not is_ruled_on(fields):
+        is_favoured = any(
+            x.taught and (x.label is not False or x.correction) for x in chat.messages
+        )
+        is_open = is_favoured and EXPORTED not in fields
+        if is_open and (name := next(verdicts, None)) and not is_ruled_on(fields):
             (problem := unclear(name)).chat = as_bad(chat)
             raise problem
         if len(self._unread) <= MOST_NAMED:
@@ -105,9 +111,10 @@ class ChatFile:
             yield Unusable(f"{UNREAD} {', '.join(names[:MOST_NAMED])}{more}{CHECK}")
 
 
-def rating_by_id(row: Row) -> Iterator[Numbered]:
-    """Takes a row that has no answer of its own. What may be against one counts too."""
+def rating_by_id(row: Row, is_note: bool = False) -> Iterator[Numbered]:
+    """Takes a row that has no answer of its own. Beside a note, only known names count."""
     if ids := _ids(fields := named(row)):
+        fields = {x: own for x, own in fields.items() if not is_note or kind_of(x) in FLAG_KINDS}
         with suppress(Unusable):
             if not is_against({name: x for name, x in fields.items() if may_rate_a_note(name, x)}):
                 return
@@ -124,6 +131,8 @@ def _ids(fields: Row) -> list[str]:
 
 def _has_verdict(path: str, value: Any) -> bool:
     if not NO_RATINGS.isdisjoint(names := path.split(".")) or names[-1] in WORDS:
+        return False
+    if kind_of(names[-1]) is Kind.CORRECTION:
         return False
     if isinstance(value, dict):
         return any(_has_verdict(*each) for each in named(value).items())

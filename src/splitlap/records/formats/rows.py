@@ -54,7 +54,7 @@ def documents(rows: Iterable[Placed], columns: Sequence[str]) -> Iterator[Found]
             yield place, msgspec.convert(row, Chat)
             continue
         if may_be_ratings and isinstance(row, Mapping):
-            yield from ((place, each) for each in rating_by_id(row))
+            yield from ((place, each) for each in rating_by_id(row, is_note=True))
         try:
             found = row if isinstance(row, Unusable) else read(row)
             if isinstance(found, Chat) and isinstance(row, Mapping):
