@@ -146,7 +146,7 @@ class Snapshot:
 
     @property
     def has_feedback(self) -> bool:
-        return any(part.feedback for part in (*self._parts, self.manifest.held_out))
+        return self.manifest.has_feedback
 
     def long_chats(self) -> list[int]:
         """Returns the lengths of the chats that fill several rows, with the end of their turn."""

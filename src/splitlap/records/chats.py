@@ -32,7 +32,7 @@ FEEDBACK = np.uint32(1 << 24)  # set in the first token of each such answer's pr
 ID_BITS = FEEDBACK - np.uint32(1)
 LENGTH_STEP = 64  # the length that a chat needs is rounded up, so that the report has few reasons
 HOPELESS = 2**14  # tokens; past this, the rest of a chat that is too long is not measured
-AWAITS_UPGRADE = "is rated bad, which teaches nothing until the cluster's upgrade is finished"
+AWAITS_UPGRADE = "is rated bad, which teaches nothing in a job that was joined during an upgrade"
 # Files for other trainers open a completion with a space. It is an indent if another line has it.
 SEPARATOR = re.compile(r"\A (?=\S)(?!.*\n \S)", re.DOTALL)
 

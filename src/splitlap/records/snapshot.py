@@ -47,6 +47,7 @@ from splitlap.records.snapshot_file import (
     SNAPSHOT,
     TAGS,
     Damaged,
+    Manifest,
     Recipe,
     Writer,
     read_accepted,
@@ -125,10 +126,18 @@ class _Opening:
         self.job, self.options, self.privacy = job, options, options.privacy
         self.job_dir = options.job_dir or node_dir
         self.path, self.recipe = self.job_dir / SNAPSHOT, _recipe(job, model_folder)
+        self._kept_manifest: Manifest | None = None
 
     @cached_property
     def tokeniser(self) -> Tokeniser:
-        return self.options.tokeniser or Tokeniser(self.model_folder, self.options.marks_feedback)
+        return self.options.tokeniser or Tokeniser(self.model_folder, self._marks_feedback())
+
+    def _marks_feedback(self) -> bool:
+        """A job's text stays as it began, or the same files would not give it again."""
+        began = self._kept_manifest or read_accepted(self.job_dir)
+        if began and (began.has_feedback or began.is_unmarked):
+            return began.has_feedback
+        return self.options.marks_feedback
 
     def open(self) -> Snapshot:
         options, rest = self.options, self.options.rest or Rest()
@@ -164,6 +173,7 @@ class _Opening:
         """Returns the kept snapshot, the account of other text, and a choice yet to be made."""
         other, choice, train = self.options.other, self.options.choice, self.job.train
         kept = _kept(self.path, self.recipe, train.sequence_length is None)
+        self._kept_manifest = kept.manifest if kept else None
         if choice is not None and not (kept and choice_in(kept.digest) == choice):
             return None, None, choice  # that may be all that differs
         if kept:
@@ -276,7 +286,7 @@ def _written(
     unfinished = path.with_suffix(".partial")
     try:
         with open(unfinished, "wb", opener=host.open_private) as file:
-            write(Writer(file, ProseTokens(tokeniser).count))
+            write(Writer(file, ProseTokens(tokeniser).count, tokeniser.marks_feedback))
         if keeps(snapshot := Snapshot(unfinished)):
             host.replace(unfinished, path)
             sync_folder(path.parent)

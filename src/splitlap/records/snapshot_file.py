@@ -120,6 +120,7 @@ class Manifest(msgspec.Struct, frozen=True):
     overflow: int = 0  # as in `Rereads`
     format: int = 1
     roll: Roll = Roll()
+    is_unmarked: bool = False  # its feedback, if it has any. See chats.py
 
     @property
     def rows(self) -> int:
@@ -209,6 +210,10 @@ class Manifest(msgspec.Struct, frozen=True):
         return self.roll
 
     @property
+    def has_feedback(self) -> bool:
+        return any(part.feedback for part in (self.training, self.held_out, *self.later))
+
+    @property
     def was_reread(self) -> bool:
         return len(self.rereads) > self.parts.digests
 
@@ -250,8 +255,14 @@ def shuffled(start: int, count: int, seed: int, epoch: int) -> Indices:
 
 
 class Writer:
-    def __init__(self, file: IO[bytes], count: Callable[[Tokens], Indices] = np.zeros_like) -> None:
+    def __init__(
+        self,
+        file: IO[bytes],
+        count: Callable[[Tokens], Indices] = np.zeros_like,
+        marks_feedback: bool = True,
+    ) -> None:
         """`count` gives the line breaks in each token."""
+        self._marks_feedback = marks_feedback
         self._file, self._count, self._breaks = file, count, list[int]()
         self._checksum = hashlib.sha256()
         self._rows = 0
@@ -297,6 +308,7 @@ class Writer:
         spans, listed = np.array(self._spans, "<i8").tobytes(), msgspec.msgpack.encode(contents)
         whole = replace(manifest, empty=tuple(self._empty), spans=spans, contents=listed)
         whole = replace(whole, breaks=np.array(self._breaks, "<u4").tobytes())
+        whole = replace(whole, is_unmarked=not self._marks_feedback)
         roll = roll_of(contents, whole.has_replaced)
         encoded = msgspec.json.encode(replace(whole, format=MANIFEST_FORMAT, roll=roll))
         self._write(encoded + LENGTH.pack(len(encoded)))

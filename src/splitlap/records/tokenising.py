@@ -35,7 +35,7 @@ Encoded = Tokens | list[Tokens]
 
 class Tokeniser:
     def __init__(self, model_folder: Path, marks_feedback: bool = True) -> None:
-        self._marks_feedback = marks_feedback
+        self.marks_feedback = marks_feedback
         self._model = model = ModelTokenizer(model_folder)
         self._tokenizer = model.backend
         self.end_of_text = model.end_of_text
@@ -91,7 +91,7 @@ class Tokeniser:
 
     @cached_property
     def _chats(self) -> ChatEncoder:
-        return ChatEncoder(self._model, self._marks_feedback)
+        return ChatEncoder(self._model, self.marks_feedback)
 
     def _bare_message(self, message: Message) -> Message:
         text = self._bare(message.content, self._model.stops if message.role == "assistant" else [])
