@@ -1,6 +1,7 @@
 """No gradients wait for more text in the model of a job that is over."""
 
 import pytest
+from msgspec.structs import replace
 
 from splitlap.cli.main import main
 from splitlap.job import with_settings
@@ -8,7 +9,7 @@ from splitlap.learning.builtin import write_builtin_model
 from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.rollout import Rollout
-from splitlap.server import committer
+from splitlap.server import committer, tier
 from splitlap.server.shared_block import holds_sum
 
 
@@ -20,7 +21,11 @@ def with_more_text_expected(words):
 
 def with_no_last_merge(words):
     """As at a stop of release 0.5.0, after which the offices that have text left are revoked."""
-    Rollout.is_current = False
+
+    async def open_generation(*given):
+        return replace(await committer.open_generation(*given), fills_sums=False)
+
+    Rollout.is_current, tier.open_generation = False, open_generation
     Leader._is_last_merge = committer.holds_sum = lambda *_: False
     return main(words)
 
