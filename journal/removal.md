@@ -60,3 +60,4 @@ Ten ways to `export`, `fetch` or `submit` a withdrawn model were refused after t
 To delete them was considered, and not built. `export --despite-removal` is promised to give a withdrawn model, and the servers have its only copies. One office's `leave --remove-text` would also destroy every other office's saved work at once, and with it jobs that are withdrawn only because nothing names their teachers.
 
 So two promises collide, and `test_a_removal_leaves_no_withdrawn_checkpoint_on_a_server` is expected to fail. To delete them once the retraining has ended would spare the others' work only in the current job, and would still break `--despite-removal`. The guide says how the operator deletes them.
+That was tried on real processes. `status` then said for ever that copies were short, so it now leaves withdrawn jobs out. `backup` names what it lacks, and succeeds.

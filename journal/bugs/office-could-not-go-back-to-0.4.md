@@ -15,3 +15,7 @@
 **Test.** `test_feedback_is_marked_only_once_no_office_can_go_back`. On real processes, the office trained on under 0.4.0.
 
 **Cost.** An office that joins a job during an upgrade from 0.4.0 teaches that job no preferences. One that is upgraded by hand before its servers gets no such greeting.
+
+**A bug of this fix.** The independent test of the office lost such a snapshot after `--finish`. The same files then got marks, and the servers refused them as other text. A job's snapshot now stays as it began: the manifest says so, and so does the office's record of what was accepted. `test_the_same_files_give_a_lost_snapshot_again_under_another_greeting` shows it.
+
+**Still open,** as that test's expected failure: with the whole state folder lost, nothing says which it was. To try the other way after each refusal would prepare every office's wrong folder twice.
