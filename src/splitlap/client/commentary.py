@@ -50,6 +50,15 @@ def tell_score(order: Evaluate, score: Score) -> None:
         tell(Scored(mean, order.before, own.right, own.chats))
 
 
+def tell_final_answers(own: Standing | None) -> None:
+    """The job's model may be an earlier checkpoint than the one that the office last counted."""
+    if own and own.state == "unchecked":
+        _log.info("This office has not counted its chats on the job's model.")
+    elif own and own.chats:
+        _log.info("On the job's model, of this office's chats: %s.", own.in_figures)
+        tell(Scored(None, None, own.right, own.chats))
+
+
 def _in_words(marks: Marks) -> str:
     kinds = ("prose", marks.prose), ("chats", marks.chats)
     parts = [f"loss {each.mean:.4f} on {kind}" for kind, each in kinds if each]

@@ -378,6 +378,7 @@ class OtherText(Message, frozen=True):
 
 class Ended(Message, frozen=True):
     ending: Ending
+    answers: Standing | None = None  # the office's on the job's model, which may not be the last
 
 
 class Weights(Message, frozen=True):

@@ -173,6 +173,9 @@ class Status(Struct, kw_only=True):
     clients: list[ClientStatus] = []
     servers: list[ServerStatus] = []
 
+    def answers_by_office(self) -> dict[str, Standing]:
+        return {each.name: each.answers for each in self.clients if each.answers}
+
     @property
     def curve_start(self) -> float | None:
         """What the newest point compares with. `loss_before` covers only those who scored last."""

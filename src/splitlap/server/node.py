@@ -525,7 +525,7 @@ class Node:
 
     async def _tell_ending(self, channel: Channel, hello: m.Hello, job: Job) -> None:
         commit = await self.watch.confirmed_commit()  # it will exit, and a resume may be new
-        if not commit.ending:
+        if not (commit.final and commit.ending):
             return
         is_teacher = channel.peer.name in (commit.teachers or ())
         if commit.lacks_scores and is_teacher and self.watch.server.current.is_set():
@@ -550,7 +550,8 @@ class Node:
             ):
                 channel.send(m.Refused(ADDED_TOO_LATE.format(counted(left, "step"))))
                 return
-        channel.send(m.Ended(commit.ending))
+        answers = commit.final.answers_by_office().get(channel.peer.name)
+        channel.send(m.Ended(commit.ending, answers))
 
     def _note_arrival(self, channel: Channel, arrival: m.Arrive) -> None:
         self._arrived[channel] = UNPREPARED

@@ -14,6 +14,7 @@ import msgspec
 
 from splitlap.job import Job
 from splitlap.protocol import failover_messages as f
+from splitlap.protocol.answers import Standing
 from splitlap.protocol.failover_messages import SILENCE_SECONDS as SILENCE_SECONDS
 from splitlap.protocol.failover_messages import Join as Join
 from splitlap.protocol.messages import Message
@@ -93,6 +94,7 @@ class Over(Message, frozen=True):
     """The job's ending is committed."""
 
     ending: Ending
+    answers: dict[str, Standing] = {}  # by office, as in `Ended`
 
 
 class Get(Message, frozen=True):

@@ -397,9 +397,9 @@ class Tier:
                 self._rules.too_slow(usual_seconds, time.monotonic())
             case peers.Store():
                 self._spawn(self._store(leader, message))
-            case peers.Over(ending) if self.member:
+            case peers.Over(ending, answers) if self.member:
                 for channel in self.member.release_offices():
-                    channel.send(Ended(ending))
+                    channel.send(Ended(ending, answers.get(channel.peer.name)))
                     self._poller.spawn(channel.finish())
                 if leader != self.name:
                     self._rules.end("", time.monotonic())
@@ -581,7 +581,7 @@ class Tier:
         if commit.final and commit.ending:
             self.notices.publish(commit.final)
             for server in committer.leader.servers:
-                self._send(server, peers.Over(commit.ending))
+                self._send(server, peers.Over(commit.ending, commit.final.answers_by_office()))
         self._rules.finished(commit.ending is not None, time.monotonic())
 
     def _replicate(self, checkpoint: int) -> None:
