@@ -1,11 +1,13 @@
 """Real offices count their own right answers, and the ending and the card go by those."""
 
 import json
+import re
 from random import Random
 
 from test_system_fixed_answers import SERVICES, WORDS, count_right, question
 
 from splitlap.learning.card import read_provenance
+from splitlap.operator.status import read_status
 from splitlap.storage.files import write_file
 
 SETTINGS = "model.name=EleutherAI/pythia-14m", "model.lora_rank=16", "local.servers=1"
@@ -21,7 +23,7 @@ def train(lab, offices, *settings):
 
 
 def test_a_contradiction_is_named_and_holds_nobody_up(lab):
-    """Rounds leave the two near a tie, so either may lose any of the questions."""
+    """Either may lose any of the questions. Each hears last its count on the model that it gets."""
     draws = Random(0)
     asked = [question(draws, SERVICES[0]) for _ in range(15)]
 
@@ -39,6 +41,9 @@ def test_a_contradiction_is_named_and_holds_nobody_up(lab):
     assert "ayes (" in summary.notice or "noes (" in summary.notice
     assert "ayes" in summary.notice and "noes" in summary.notice
     assert "free (0 of 20 right)" in summary.notice
+    for office, own in read_status(lab.out).answers_by_office().items():
+        told = re.findall(r"chats: (\d+) of", (lab.out / f"nodes/{office}/output.log").read_text())
+        assert int(told[-1]) == own.right
 
 
 def test_an_office_whose_answers_are_wrong_is_named_in_the_ending_and_the_card(lab):

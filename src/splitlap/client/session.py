@@ -12,7 +12,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from splitlap.client.commentary import tell_score
+from splitlap.client.commentary import tell_final_answers, tell_score
 from splitlap.client.dialler import (
     FROM_SERVER,
     NO_WITNESS,
@@ -331,7 +331,8 @@ class Office:
                 case m.Refused(reason):
                     # A copy that stayed, and tried again, would push the other out in its turn.
                     raise (TurnedAway if reason == SUPERSEDED else Refusal)(printable(reason))
-                case m.Ended(ending):
+                case m.Ended(ending, answers):
+                    tell_final_answers(answers)
                     self._record()
                     return ending
             self._carry_out(self.core.receive(message), channel)

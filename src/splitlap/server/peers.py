@@ -94,7 +94,7 @@ class Over(Message, frozen=True):
     """The job's ending is committed."""
 
     ending: Ending
-    answers: dict[str, Standing] = {}  # by office, as in `Ended`
+    answers: dict[str, Standing] = msgspec.field(default_factory=dict)  # by office, as in `Ended`
 
 
 class Get(Message, frozen=True):
