@@ -6,8 +6,10 @@ from unittest.mock import patch
 
 import pytest
 from chains import CLUSTER, Chain, stand_ins
+from safetensors.torch import load_file, save_file
 
 from splitlap.cli import remove
+from splitlap.errors import UserError
 from splitlap.job import Job, Model
 from splitlap.learning.card import PROVENANCE_FILE
 from splitlap.operator import control, holdings
@@ -67,3 +69,18 @@ def test_a_removal_leaves_no_withdrawn_checkpoint_on_a_server(tmp_path, monkeypa
         chain.look()
     (withdrawn,) = (each.commit for each in chain.jobs())
     assert not withdrawn.newest or may_delete(Holding(withdrawn, needs_room=True), withdrawn.newest)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a stranger's")
+def test_no_job_starts_from_a_withdrawn_model_that_was_saved_again_bare(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with stand_ins():
+        (chain := Chain(0)).train()
+        export_checkpoint(CLUSTER, out := tmp_path / "out", "last")
+        (out / PROVENANCE_FILE).unlink()
+        weights = load_file(path := out / "adapter_model.safetensors")
+        save_file({name: each.half() for name, each in weights.items()}, path)
+        remove.run(SimpleNamespace(cluster=CLUSTER, name="office-0", no_retrain=True))
+        checked = check_new_job(Job(Model(chain.outs[0].base, lora_rank=2, start_from=str(out))))
+        with pytest.raises(UserError, match="whose text was removed"):
+            control.submit(CLUSTER, *checked)

@@ -27,7 +27,7 @@ from splitlap.operator import etcd_keys
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.etcd_authority import MEMBER_FILES, EtcdAuthority
 from splitlap.server.enrol import open_server, serve
-from splitlap.server.revocations import ask_peers
+from splitlap.server.revocations import ask_members, ask_peers
 from splitlap.server.watch import Watch
 from splitlap.server.witness import Witness
 from splitlap.storage.registry import RegistryUnavailable, open_registry
@@ -243,6 +243,46 @@ def test_a_revoked_machine_that_runs_its_old_data_as_an_etcd_is_not_followed(sit
             if who != "own authority":
                 with pytest.raises(RegistryUnavailable, match="certificate is revoked"):
                     server.registry.get("news")
+
+
+def test_a_server_starts_on_any_two_members_of_three_and_not_on_one(site):
+    def start_server():
+        ask_members(open_server(Path("s.invite")), ())
+
+    hosts = list(loopback_hosts("abc").values())
+    site.cluster.mkdir()
+    authority = EtcdAuthority.create(site.cluster)
+    with ExitStack() as first, ExitStack() as second, ExitStack() as third:
+        for at, cleanup in enumerate([first, second, third]):
+            authority.member_pair(hosts[at])
+            start_member(cleanup, hosts, at)
+        urls = " ".join(f"https://{host}:22379" for host in hosts)
+        site.run(f"init job.toml --out cluster --new-etcd --etcd {urls}")
+        site.run(f"invite cluster s --server {reserved_address()} --etcd-member=none")
+        first.close()
+        start_server()
+        second.close()
+        with pytest.raises(RegistryUnavailable, match="Start a second"):
+            start_server()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nobody has signed it off")
+def test_a_running_server_does_not_fall_back_to_a_removed_member_of_an_own_authority(site):
+    hosts = loopback_hosts("ab")
+    stolen, real = (LocalEtcd(Path(name), [host]) for name, host in hosts.items())
+    certificate, key = etcd_keys.issue(real.settings, "etcd member", [hosts["a"]])
+    Path("a/certificate.pem").write_text(certificate)
+    Path("a/key.pem").write_text(key)
+    stolen.settings = replace(real.settings, endpoints=stolen.settings.endpoints)
+    endpoints = stolen.settings.endpoints + real.settings.endpoints
+    registry = open_registry(replace(real.settings, endpoints=endpoints))
+    with real:
+        registry.put("job", b"real")
+        registry.learn_endpoints()
+    with stolen:
+        open_registry(stolen.settings).put("job", b"old")
+        with pytest.raises(RegistryUnavailable):
+            registry.get("job")
 
 
 def test_the_operator_is_told_to_list_a_replaced_certificate_of_their_own_authority(site, capsys):
