@@ -587,6 +587,8 @@ An independent reading compared the old tests with the new, and ran none. No dra
 | `benchmarks.record` | SGD has no exception from its checks of waiting sums. The tapped noise is taken out of SGD's change before that is undone | awaits its independent check |
 | `simulator/tier.py`, and seed 176 of `test_mixed_jobs.py` | Seconds in which all is saved, and a stop only waits for scorers that dropped out, no longer count against a drain's 25 s. That wait is documented, and the seed had no other fault. A new check holds every stop to 50 s, with no excuse for arrivals or a job's own ending | awaits its independent check |
 | `simulator/tier.py`, for seed 510 | A finished job that is resumed waits up to 60 s for its absent offices before it ends. That now counts as its last evaluation, and not as a drain: it has no trip to send | awaits its independent check |
+| `simulator/rounds.py`, for seed 1782 | A round may lag where there is no refresh. That is now read from each generation's settings, and no longer from the first's | awaits its independent check |
+| `test_system_last_merge.py`, `test_a_large_batch_gets_a_higher_rate...` | The first's stand-in for 0.5.0 also fills no sums. The second wanted twice the rate in a job of 57 versions, which was the bug, and now wants it in a long one | awaits its independent check |
 | `test_a_registry_that_takes_no_servers_writes_is_ridden_out` | Deleted again. It asked a function that the fix does not use, and had already been replaced by `test_a_leader_that_cannot_commit_makes_way_only_if_another_could` | awaits its independent check |
 
 ## Expected failures of the operator's tools that now pass

@@ -132,6 +132,7 @@ class Generation:
         )
         fields = {"checkpoint": record.number, "version": record.version, "members": self.servers}
         fields["frozen_layers"] = self.referee.scenario.job.model.frozen_layers
+        fields["refreshes"] = self.referee.scenario.job.train.refreshes
         if self.salvage:
             fields |= salvage_fields(self.begins_from.record, self.salvage)
         self.referee.record(name, self.number, Log("resume", fields | {"rollback": self._rollback}))

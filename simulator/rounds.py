@@ -73,14 +73,16 @@ class _Waits:
 
 def check_trips(scenario: Scenario, result: Result) -> None:
     specs, most = {each.name: each for each in scenario.offices}, scenario.job.train.most_rounds
-    for event in (each for log in result.events.values() for each in log):
+    events = [each for log in result.events.values() for each in log]
+    refreshing = {each["generation"] for each in events if each.get("refreshes")}
+    for event in events:
         if event["event"] != "apply" or event["epoch"] < ROUND_EPOCHS:
             continue
         spec, round_ = specs[event["client"]], event["epoch"] - ROUND_EPOCHS
         is_allowed = round_ <= min(most, spec.most_rounds) and event["index"] < spec.chats
         require(is_allowed, "private", "{} taught beyond its terms", spec.name)
         require(spec.answers != "free-form", "progress", "{} had a round in vain", spec.name)
-        has_lag = event.get("lag") and scenario.job.train.refreshes
+        has_lag = event.get("lag") and event["generation"] in refreshing
         require(not has_lag, "fresh", "a round's gradient lagged: {}", event)
 
 

@@ -8,6 +8,8 @@
 
 **Fix.** The leader follows the serial of the last resume. Each new one lifts the stop before it, so a halted generation ends, and the next one obeys the new stop.
 
-**Test.** `test_a_stop_that_follows_a_resume_at_once_ends_a_halted_job_again`.
+The record also refuses a halt that was meant for other settings, as after a resizing. So a halted generation now ends for any regrouping, which also lets a server return. That case was only read.
+
+**Tests.** `test_a_stop_that_follows_a_resume_at_once_ends_a_halted_job_again`, and `test_a_halted_job_regroups_for_new_settings`.
 
 **Cost.** None.

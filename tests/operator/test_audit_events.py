@@ -142,6 +142,15 @@ def test_work_that_a_rollback_undid_may_be_done_again():
     assert "8 accepted = 5 applied + 1 replayed + 1 stale + 1 lost with" in report.describe()
 
 
+@pytest.mark.parametrize(("excess", "broken"), [(2**30, set()), (2**20, {"accepted"})])
+def test_only_checkpoints_that_no_disk_took_may_pass_the_budget(excess, broken):
+    story = Story()
+    (load := story.find("server-0", "load", 2)).update(peak_held_bytes=2**30)
+    log = story.logs["server-0"]
+    log.insert(log.index(load), line("excess", 2, bytes=excess))
+    assert story.audit().broken == broken
+
+
 def test_a_job_that_was_taken_back_to_its_start_is_not_blamed_for_its_later_epochs():
     """No checkpoint is left to say how long an epoch is."""
     story = Story()

@@ -222,6 +222,15 @@ def test_a_halted_job_saves_no_reread(monkeypatch):
     assert (world.tier.final.ending, world.tier.final.checkpoint) == ("stopped", last)
 
 
+def test_a_halted_job_regroups_for_new_settings(monkeypatch):
+    """The record takes no halt that was meant for the old ones."""
+    world = halted_world(monkeypatch)
+    world.hit(Fault("change_settings", 0, target=7))
+    halted = world.tier.generation
+    until(world, lambda: world.tier.generation is not halted or world.tier.final)
+    assert not world.tier.final
+
+
 def test_a_stop_that_follows_a_resume_at_once_ends_a_halted_job_again(monkeypatch):
     world = halted_world(monkeypatch)
     halted, view = world.tier.generation, world.tier.view

@@ -165,7 +165,7 @@ class Member:
         self._merge_terms: list[Term] = []  # for the thread that folds
         self._merge = PartialMerge.empty(self._learnt_size, begin.job)
         self._contribution: tuple[Tensor, int | None] | None = None  # and its epoch
-        self._calmest = Calmest()
+        self._calmest, self._most_excess = Calmest(), 0
         self._screen = ContributionScreen(sizes.codec_errors()[1])
         self._channels: dict[int, Channel] = {}
         self._carried: dict[int, int] = {}  # bytes on each link, at the last report
@@ -344,7 +344,10 @@ class Member:
         self._carried = {link: x.bytes_delivered for link, x in self._channels.items()}
         for link, total in self._carried.items():
             self.shard.carried(link, (total - before.get(link, 0)) / max(now - then, 1e-3), now)
-        self.shard.budget.excess = self._room.excess + self._reference.nbytes
+        if (excess := self._room.excess) > self._most_excess:
+            self._most_excess = excess
+            self.log.write("excess", self.generation, bytes=excess)
+        self.shard.budget.excess = excess + self._reference.nbytes
         report = self.shard.report(measured)
         self.to_leader(replace(report, calmest=self._calmest.surprise))
         self._waits = report.waits

@@ -121,6 +121,7 @@ class LogReader:
         self._held: set[int] = set()
         self._withdrawn = Ranges()
         self._merges: int | None = None  # in the shared block that this client holds
+        self._excess = 0  # the most bytes of checkpoints that its disk would not take
 
     def read(self, events: Iterable[Event]) -> None:
         count = 0
@@ -231,6 +232,8 @@ class LogReader:
                 evidence.generations[generation].diverged = event["ending"] == "diverged"
             case "evaluate":
                 evidence.losses[event["checkpoint"]] = event["loss"]
+            case "excess":
+                self._excess = max(self._excess, event["bytes"])
             case "load":
                 self._note_peak(event)
             case "lost":
@@ -371,8 +374,9 @@ class LogReader:
         self._note_oldest(event, event["merge"] - 1 - event["base"], what)
 
     def _note_peak(self, event: Event) -> None:
-        peaks = self.evidence.peak_held
-        peaks[self.node] = max(peaks.get(self.node, 0), event.get("peak_held_bytes", 0))
+        """Leaves out checkpoints that no disk would take."""
+        peaks, held = self.evidence.peak_held, event.get("peak_held_bytes", 0) - self._excess
+        peaks[self.node] = max(peaks.get(self.node, 0), held)
 
     def _note_oldest(self, event: Event, age: int, what: str) -> None:
         generation = self.evidence.generations[event["generation"]]

@@ -642,11 +642,11 @@ class Leader(Core):
         """Tells whether a scoring under way is left to the next generation.
 
         A job that is about to end has no use for a newcomer, but must let a server go. A stop
-        ends first, by its own deadline.
+        ends first, by its own deadline. One that has ended may wait for days, so it lets all pass.
         """
         if not (self.evaluator.scoring or self._late_scoring) or self.puts_off_regrouping:
             return False
-        if self._has_deadline and "regroup" in self._requests:
+        if "regroup" in self._requests and (self._has_deadline or self._late_scoring):
             return self._request != "stopped" or bool(self._late_scoring)
         return ending == self._request == "regroup" and not self.rounds.wants_rest
 
