@@ -478,6 +478,17 @@ def test_a_running_office_sees_a_move_though_a_larger_file_takes_its_place(
     assert not ExclusionWatch(after.manifest, data, ["SEALED"]).finds_any()
 
 
+def test_a_file_that_grew_is_known_by_its_birth_under_any_name(data, start):
+    write(data, {"Müller/c.txt": SHARED})
+    if not excluded_later.birth(str(path := data / "Müller/c.txt")):
+        pytest.skip("this file system keeps no times of birth")
+    start("SEALED")
+    path.write_text(SHARED + "More.")
+    path.rename(data / "SEALED/2026.md")
+    write(data, {"Müller/c.txt": "Another matter. " * 9})
+    assert start("SEALED").report.read == {"a.txt": 1}
+
+
 def test_a_move_is_judged_once_the_file_in_its_place_can_be_read(data, start, monkeypatch):
     monkeypatch.setattr(watching, "REST_A_LOOK", 0)
     write(data, {"Müller/c.txt": SHARED})

@@ -498,3 +498,17 @@ def test_cells_may_stand_in_the_middle_of_their_row():
 def test_a_number_that_is_cut_between_figures_is_whole_in_a_table_drawn_by_line():
     lines = ["Bank|Account|Fee", "First|7302661/845|50"]
     assert read_back("a.pdf", printed(lines, by_line=True))[0].count("\n") == 1
+
+
+def test_a_forms_values_stay_beside_their_labels_if_only_the_last_one_wraps():
+    lines = ["Name:/Date of birth:/Address:|Margaret Holloway/10.05.1960/10 Long Road, Leeds/LS1"]
+    assert "birth: 10.05.1960" in read_back("a.pdf", printed(lines, by_line=False))[0]
+
+
+def test_a_cell_whose_lines_stand_between_its_neighbours_is_not_parted():
+    page = words(b"Client", 50, 700) + words(b"Number", 150, 700) + words(b"Account", 250, 700)
+    cells = {50: b"Amy-Louise Reed-Smith Holloway", 150: b"JK6543-210 A21", 250: b"20457 55779 1"}
+    for x, cell in cells.items():
+        for at, line in enumerate(own := cell.split()):
+            page += words(line, x, 665 + 7 * len(own) - 14 * at)
+    assert read_back("a.pdf", pdf(page))[0].count("\n") == 1

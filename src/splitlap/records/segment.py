@@ -24,7 +24,7 @@ import msgspec
 from tqdm import tqdm
 
 from splitlap import activity, host
-from splitlap.records.contents import Contents, unread_in
+from splitlap.records.contents import Contents, has_failed, unread_in
 from splitlap.records.corrections import Corrections, spellings
 from splitlap.records.document import (
     Chat,
@@ -42,6 +42,7 @@ from splitlap.records.exchanges import BadAnswers, phrases
 from splitlap.records.families import Families, digest_of
 from splitlap.records.folder import NO_TEXT, Placed
 from splitlap.records.formats.found import CHECK
+from splitlap.records.formats.readers import TABLES, reader
 from splitlap.records.layouts import BAD_ANSWER, MARKED_OFF, NO_ANSWER
 from splitlap.records.lines import Line, digests_of, lines_of, split_lines
 from splitlap.records.old_lines import OldLines
@@ -295,6 +296,8 @@ class Segment:
         """
         unread = unread_in(self._report) | earlier.mounts.intersection(self._report.bare_folders)
         is_blind = any(is_within(name, unread) for name in earlier.held.keys() - self.held.keys())
+        tables = (name for name in self._report.skipped if reader(name) in TABLES)
+        is_blind |= any(has_failed(name, self._report) for name in tables)
         struck = set(
             earlier.struck if is_blind or is_rest else ()
         )  # a file out of sight may rate them

@@ -180,3 +180,14 @@ def test_a_dealt_corpus_obeys_the_rows_that_are_held_back(tmp_path):
     (folder,) = dealt_folders(Deal(str(data), 1, 0), tmp_path / "out", tmp_path, None).values()
     dealt = read_documents(folder, Report(), lambda chat: chat.messages[0].content)
     assert [*dealt] == ["Is 8 due?"]
+
+
+def test_a_reread_frees_no_answer_while_its_ratings_cannot_be_read(office):
+    rows = [{"id": n, "prompt": f"When is reply {n} due?", "completion": "Soon."} for n in (7, 8)]
+    (table := (data := office.write(rows)) / "ratings.csv").write_text("id,rating\n7,bad")
+    where = data, office.folder / "node", office.model, office.job, 1
+    open_snapshot(*where, privacy=KEEP_NAMES)
+    table.unlink()
+    table.symlink_to(office.folder / "away.csv")
+    again = open_snapshot(*where, privacy=KEEP_NAMES, reread="changes")
+    assert "reply 7" not in shown(office, again) and "reply 8" in shown(office, again)

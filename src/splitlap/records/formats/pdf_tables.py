@@ -114,7 +114,9 @@ def unwrapped(lines: list[Row], rules: list[Rule], doubts: list[str]) -> list[Ro
             continue
         has_entries = are_lists or any(_lists_entries(x, rows(box)) for x in parts)
         is_broken = any(map(_is_broken, _tallest(parts)))
-        if (has_entries and not is_broken) or len(parts) > len(own):
+        # A cell that is set in the middle of its row has its lines between those of the others.
+        is_staggered = any(a[0].y - b[0].y < 0.8 * a[0].size for a, b in pairwise(rows(box)))
+        if (has_entries and not (is_broken or is_staggered)) or len(parts) > len(own):
             placed += box
             continue
         for entry in _entries(parts):
@@ -178,7 +180,8 @@ def paragraphs_in(cell: list[Row]) -> list[list[Row]]:
         word = line[0]
         left, right = word.walls or (0, 0)
         needed = above[-1].right - above[0].left + word.right - word.left + PADDING * word.size
-        if needed < right - left and not word.text[0].islower():
+        are_labels = above[-1].text.endswith(":") and line[-1].text.endswith(":")
+        if are_labels or (needed < right - left and not word.text[0].islower()):
             found.append([])
         found[-1].append(line)
     return found

@@ -105,10 +105,11 @@ def _tables(words: list[Word]) -> Iterator[tuple[list[Cells], list[Reach]]]:
 
 
 def _is_a_form(row: Cells) -> bool:
-    """Whether a value is broken, or the values have more lines than the labels beside them."""
+    """Whether a value is broken, or has wrapped and so pushed the next from beside its label."""
     labels, values = rows(row[0]), rows(row[-1])
-    has_labels = len(values) > len(labels) > 1 and all(x[-1].text.endswith(":") for x in labels)
-    return has_labels or any(map(_is_broken_value, row))
+    has_labels = len(values) > len(labels) and all(x[-1].text.endswith(":") for x in labels)
+    is_pushed = has_labels and any(x[0].text.islower() for x in values[1 : len(labels)])
+    return is_pushed or any(map(_is_broken_value, row))
 
 
 def _drawn_rows(words: list[Word]) -> list[Cells]:

@@ -56,14 +56,17 @@ TELLS_OF_BIRTH = compiled(r"\bborn\b(?!\ (?:before|after))|\bbirth\ of\b")
 MAY_LABEL_BIRTH = compiled(
     r"(?<![a-z])(?:born|of\ birth|birth(?!\ (?!date|day|of\b)\w)|d[./]?o[./]?b)"
 )
+ASKS_IN_PASSING = compiled(r"\D*\bdates?\ of\ birth\b(?:\D|\d\.)*")
+OF_AN_EVENT = compiled(
+    r"\b(?:(?<!was\ )on|for|until|by|from|since|of|dated)\s(?:\w+day,?\s|the\s)?\Z"
+)
 
 
 def in_tables(layout: Layout) -> Iterator[Span]:
     text = layout.text.translate(DASHES)
     for label, value in layout.fields:
         if label.startswith(QUOTE_MARK):
-            dates = [*ANY_DATE.finditer(text, value.start, value.end)] if asks_birth(label) else []
-            yield from (Span(*date.span(), Kind.BIRTH) for date in earliest(dates))
+            yield from _in_reply(label, text, value)
         elif _is_label(Cell(0, 0, label)):
             yield from _values_in(text, value)
     if not NAMES_BIRTH.search(text):
@@ -74,6 +77,16 @@ def in_tables(layout: Layout) -> Iterator[Span]:
         for value in (*_after_labels(rows), *_above_captions(rows), *_before_events(rows)):
             yield from _dates_in(own, value)
     yield from without_cells(layout)
+
+
+def _in_reply(question: str, text: str, reply: Cell) -> Iterator[Span]:
+    """The earliest date that no word makes an event's, or all of them if several are asked for."""
+    if not (asks_birth(question) or ASKS_IN_PASSING.fullmatch(question)):
+        return
+    every = ANY_DATE.finditer(text, reply.start, reply.end)
+    dates = [x for x in every if not OF_AN_EVENT.search(text, max(0, x.start() - 20), x.start())]
+    for date in dates if NAMES_BIRTHS.search(question) else earliest(dates):
+        yield Span(*date.span(), Kind.BIRTH)
 
 
 def other_events(layout: Layout, births: Sequence[Span]) -> set[tuple[int, int]]:
