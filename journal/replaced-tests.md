@@ -597,3 +597,13 @@ An independent reading compared the old tests with the new, and ran none. No dra
 | `test_a_release_that_hangs_before_its_first_work...` | The client now runs under a stand-in for systemd, and three sound clients must stay. With no supervisor, nothing is taken back | awaits its independent check |
 | `test_a_resume_waits_for_under_half_a_minute...` | The same bound of 20 calls, with the gateway told that calls are slow. Renamed, since calls in other threads add to the time | awaits its independent check |
 | `test_finishing_an_upgrade_holds_the_heir...` | Real exports and fetches, where it had mocks | awaits its independent check |
+
+## Unread verdicts beside an answer
+
+None of these injects a fault.
+
+| test | what changed | verdict |
+|---|---|---|
+| `test_a_verdict_in_any_words...` | Replaced by `test_an_unread_yes_or_no...`, with more names and values. A row with `billable` is now held back, where it had to be taught | Read independently: looser in that, which is the fix's stated cost |
+| `test_the_facts_of_a_matter_rate_nothing`, `test_a_tick_box_about_something_else...` | Their chats now have `approved`, since such facts hold a row back without it | Read independently: looser, likewise |
+| `test_a_remark_is_no_better_answer...` | Five more cases. The sound "Great question! No reply is needed." is now held back, and is an expected failure | Read independently: a regression, kept since far fewer remarks are taught |

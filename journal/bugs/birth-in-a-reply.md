@@ -11,3 +11,5 @@
 **Cost.** A reply that does not give the birth loses its earliest other date.
 
 **No cure.** A quotation whose question is in no kept file reads like any other date. An excluded file is never opened.
+
+**The independent test of the fix** showed that a hearing's date in a reply was moved back by years, that only the oldest of several births went, and that "I need your date of birth" was no question. A date after a word such as "on" or "until" now stays, all the others go if several births are asked for, and any such mention counts.

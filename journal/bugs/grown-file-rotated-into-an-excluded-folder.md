@@ -9,3 +9,5 @@
 **Tests.** In `test_exclusions.py`: `test_a_running_office_sees_a_move_though_a_larger_file_takes_its_place` and `test_a_move_is_judged_once_the_file_in_its_place_can_be_read`.
 
 **Cost.** An editor's excluded backup now withdraws what a save has removed more often. While the new file is locked, the old text is still sent, since to withdraw it would cost a saved file all of its text.
+
+**Under a wholly new name** it was still sent, as the independent test of the fix showed. A closed file now also counts if it has the other's inode and time of birth. One that was saved anew or copied, and has neither its format nor a part of its name, is still missed.

@@ -47,3 +47,5 @@ The answers are short and hard on purpose, and none is an edit. This is still a 
 **Tests.** `test_an_unread_yes_or_no_holds_its_row_back_until_the_office_rules_on_it`, `test_a_column_of_ticks_may_be_a_rating`, `test_a_rating_in_another_file_holds_back_the_answer_of_its_id` and `test_a_dealt_corpus_obeys_the_rows_that_are_held_back`. Two older tests of facts beside an answer now give `approved` too.
 
 **The independent test of that** found both rules weaker than the lists in places. A remark that quoted the answer passed for an edit, in 15 of 15 rows, and one noun of the law outweighed "Forgot the". A lone `keep: 0`, or a no beside `helpful: yes`, was taught. So the names of verdicts and the surest openings are back, beside the new rules. What stands around a whole answer is weighed by itself, and only `label` or `approved` settles an unread field. With 29 more answers in the fit, six of them that test's, it errs on 81 of 437 remarks and 36 of 392 answers, and on 15 and 2 of the forties.
+
+The whole grammar then came back, but for the four forms that had held back whole answers. And a reread while a table cannot be read frees no answer that was held back, since that table may rate it.

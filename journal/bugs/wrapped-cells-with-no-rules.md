@@ -23,3 +23,5 @@ On the 28 forms and seven more, printed with no rules, misses fell from 6 to 1 a
 **Tests.** In `test_pdf.py`: `test_a_broken_value_is_whole_however_its_table_is_drawn`, `test_the_figures_of_two_rows_are_no_broken_value` and `test_cells_may_stand_in_the_middle_of_their_row`.
 
 **No cure.** "7302661" over "845" in a table that is drawn line by line is also two rows' values. Joining those would misread ledgers.
+
+**The independent test of that** found a form whose last value wraps taken for one whose values are pushed down, so that 7 of 12 births left their labels and stayed real. That now needs a value that wraps above the last label, and two lines that end in colons are two labels. A cell whose lines stand between its neighbours' is no list of entries. In its 80 other tables, real births had fallen from 72 to about 17. Among those left are two columns that Chromium prints under a wrapped "Date of birth", which was not looked into.
