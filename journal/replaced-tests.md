@@ -587,6 +587,8 @@ An independent reading compared the old tests with the new, and ran none. No dra
 | `benchmarks.record` | SGD has no exception from its checks of waiting sums. The tapped noise is taken out of SGD's change before that is undone | awaits its independent check |
 | `simulator/tier.py`, and seed 176 of `test_mixed_jobs.py` | Seconds in which all is saved, and a stop only waits for scorers that dropped out, no longer count against a drain's 25 s. That wait is documented, and the seed had no other fault. A new check holds every stop to 50 s, with no excuse for arrivals or a job's own ending | awaits its independent check |
 | `simulator/tier.py`, for seed 510 | A finished job that is resumed waits up to 60 s for its absent offices before it ends. That now counts as its last evaluation, and not as a drain: it has no trip to send | awaits its independent check |
+| `simulator/rounds.py`, for seed 1782 | A round may lag where there is no refresh. That is now read from each generation's settings, and no longer from the first's | awaits its independent check |
+| `test_system_last_merge.py`, `test_a_large_batch_gets_a_higher_rate...` | The first's stand-in for 0.5.0 also fills no sums. The second wanted twice the rate in a job of 57 versions, which was the bug, and now wants it in a long one | awaits its independent check |
 | `test_a_registry_that_takes_no_servers_writes_is_ridden_out` | Deleted again. It asked a function that the fix does not use, and had already been replaced by `test_a_leader_that_cannot_commit_makes_way_only_if_another_could` | awaits its independent check |
 
 ## Expected failures of the operator's tools that now pass
@@ -597,3 +599,13 @@ An independent reading compared the old tests with the new, and ran none. No dra
 | `test_a_release_that_hangs_before_its_first_work...` | The client now runs under a stand-in for systemd, and three sound clients must stay. With no supervisor, nothing is taken back | awaits its independent check |
 | `test_a_resume_waits_for_under_half_a_minute...` | The same bound of 20 calls, with the gateway told that calls are slow. Renamed, since calls in other threads add to the time | awaits its independent check |
 | `test_finishing_an_upgrade_holds_the_heir...` | Real exports and fetches, where it had mocks | awaits its independent check |
+
+## Unread verdicts beside an answer
+
+None of these injects a fault.
+
+| test | what changed | verdict |
+|---|---|---|
+| `test_a_verdict_in_any_words...` | Replaced by `test_an_unread_yes_or_no...`, with more names and values. A row with `billable` is now held back, where it had to be taught | Read independently: looser in that, which is the fix's stated cost |
+| `test_the_facts_of_a_matter_rate_nothing`, `test_a_tick_box_about_something_else...` | Their chats now have `approved`, since such facts hold a row back without it | Read independently: looser, likewise |
+| `test_a_remark_is_no_better_answer...` | Five more cases. The sound "Great question! No reply is needed." is now held back, and is an expected failure | Read independently: a regression, kept since far fewer remarks are taught |
