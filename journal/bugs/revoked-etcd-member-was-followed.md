@@ -33,4 +33,4 @@ Until then it keeps nothing that an etcd says: the thief's could have barred the
 
 **Cost.** Two more requests at each start, and 2 s if a member is silent. An etcd that shrinks from three members to one starts no server until it has a second, or `recover --etcd` names it alone.
 
-**Still open.** Under an authority of the operator's own no certificate is signed off, so a running server can fall back to that etcd while the real members are silent. The operator's commands ask no second machine, but do ask the servers whether they read the same registry.
+**Still open.** Under an authority of the operator's own no certificate is signed off, so a running server can fall back to that etcd while the real members are silent. To refuse every endpoint of the invite that the members no longer list is the next thing to try. It was not built, since it would also refuse an etcd that is rebuilt at such an address. The operator's commands ask no second machine, but do ask the servers whether they read the same registry.
