@@ -32,7 +32,7 @@ from splitlap.server.watch import Watch
 from splitlap.server.witness import Witness
 from splitlap.storage.registry import RegistryUnavailable, open_registry
 from splitlap.storage.roster import Member
-from splitlap.wire.invite import read_invite
+from splitlap.wire.invite import encode_invite, read_invite
 from splitlap.wire.revocation import Revocation
 from splitlap.wire.sockets import split_address
 
@@ -180,9 +180,11 @@ def test_a_replaced_invite_is_shut_out_and_its_member_only_by_a_revocation(site,
 
 
 UNTOLD = "empty disk", "restored", "own authority"
+ONLY_TWO = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may have shrunk to one")
+OF_TWO = pytest.param("empty disk, of two members", marks=ONLY_TWO)
 
 
-@pytest.mark.parametrize("who", ["operator", "server", "told by a peer", *UNTOLD])
+@pytest.mark.parametrize("who", ["operator", "server", "told by a peer", *UNTOLD, OF_TWO])
 def test_a_revoked_machine_that_runs_its_old_data_as_an_etcd_is_not_followed(site, who):
     async def ask_the_peer(server):
         if peer:
@@ -210,6 +212,9 @@ def test_a_revoked_machine_that_runs_its_old_data_as_an_etcd_is_not_followed(sit
         cluster = init_cluster(site.cluster, load_job(Path("job.toml")), settings)
         for name in ["p", "s"] if who == "told by a peer" else ["s"]:
             cluster.invite_server(name, reserved_address(), Path(f"{name}.invite"))
+            invite = read_invite(path := Path(f"{name}.invite"))  # as while it was a member
+            listing = invite.registry | {"endpoints": endpoints}
+            path.write_bytes(encode_invite(replace(invite, registry=listing)))
         old_data = cluster.shared.scan("")
         if who == "restored":
             start_server()
@@ -224,7 +229,7 @@ def test_a_revoked_machine_that_runs_its_old_data_as_an_etcd_is_not_followed(sit
     with stolen:
         for key, entry in old_data.items():
             open_registry(stolen.settings).put(key, entry.value)
-        if who in ("empty disk", "restored", "told by a peer"):
+        if who not in ("operator", "server", "own authority"):
             shutil.rmtree("s")
         if who == "restored":
             shutil.copytree("backup", "s")
@@ -264,6 +269,15 @@ def test_a_server_starts_on_any_two_members_of_three_and_not_on_one(site):
         second.close()
         with pytest.raises(RegistryUnavailable, match="Start a second"):
             start_server()
+
+
+def test_a_new_invite_names_no_former_member_of_etcd(site):
+    with LocalEtcd(Path("etcd"), [(hosts := loopback_hosts("abc"))["a"]]) as etcd:
+        gone = tuple(f"https://{hosts[each]}:22379" for each in "bc")
+        settings = replace(etcd.settings, endpoints=etcd.settings.endpoints + gone)
+        cluster = init_cluster(site.cluster, load_job(Path("job.toml")), settings)
+        cluster.invite_server("s", reserved_address(), Path("s.invite"))
+        ask_members(open_server(Path("s.invite")), ())
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nobody has signed it off")

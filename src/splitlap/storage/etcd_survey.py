@@ -49,7 +49,8 @@ def survey(
     listed = {number for each in said.values() for number in each.revoked}
     sound = {at: each for at, each in said.items() if each.shown.serial not in listed}
     gateway.barred |= {number for each in sound.values() for number in each.revoked}
-    if endpoint := next(filter(partial(_is_named_by_another, said), sound), None):
+    in_order = [each for each in gateway.endpoints if each in sound]
+    if endpoint := max(in_order, key=partial(_backing, said), default=None):
         gateway.begin_with(endpoint)
     if not _suffices(gateway.given, {at: each.shown for at, each in said.items()}):
         silent = "; ".join(f"{at}: {why}" for at, why in sorted(problems.items()))
@@ -57,7 +58,7 @@ def survey(
             raise RegistryUnavailable(f"no etcd member answered ({silent})")
         raise RegistryUnavailable(
             f"only etcd's member at {min(said)} answers, which may be a revoked machine "
-            f"({silent}). Start a second, or name it alone with `splitlap recover --etcd`"
+            f"({silent}). Start a second. If etcd now has no other, invite this server again"
         )
 
 
@@ -70,9 +71,11 @@ def _ask(gateway: Gateway, endpoint: str, revoked: Read, signed: Callable[[bytes
     return Said(gateway.shown[endpoint], urls, {signed(each.value) for each in entries} - {""})
 
 
-def _is_named_by_another(said: Mapping[str, Said], endpoint: str) -> bool:
-    shown = said[endpoint].shown
-    return any(endpoint in each.members for at, each in said.items() if not shown.covers(at))
+def _backing(said: Mapping[str, Said], endpoint: str) -> tuple[bool, bool]:
+    """Whether another machine lists it, and whether any other host does: some share a key."""
+    naming = [at for at, each in said.items() if endpoint in each.members]
+    others = {*map(host_of, naming)} - {host_of(endpoint)}
+    return not all(map(said[endpoint].shown.covers, naming)), bool(others)
 
 
 def _suffices(given: Iterable[str], heard: Mapping[str, Shown]) -> bool:
