@@ -53,7 +53,7 @@ def test_a_few_short_chats_teach_a_table_of_fees(lab):
     )
     asked = [(question(draws, service), f"${FEES[service]}") for service in SERVICES * 10]
     assert count_right(lab.out / "model", asked) >= 80
-    assert loss_on_prose(lab.out / "model") < loss_on_prose(lab.model) + 1
+    assert loss_on_prose(lab.out / "model") < loss_on_prose(lab.model) + 0.5
 
 
 def test_one_word_answers_are_learnt_among_much_prose(lab):

@@ -11,6 +11,11 @@ from collections.abc import Iterable, Sequence
 from itertools import accumulate
 from typing import NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
+from splitlap.records.packing import Indices
+
 
 class Asked(NamedTuple):
     document: bytes
@@ -21,12 +26,16 @@ class Asked(NamedTuple):
 
 def cells(answers: Sequence[Asked]) -> set[bytes]:
     """Returns their documents."""
-    firsts, varied = dict[int, bytes](), set[int]()
-    for each in answers:
-        for part in (part for cut in _cuts(each) for part in cut):
-            if firsts.setdefault(part, each.said) != each.said:
-                varied.add(part)
-    return {x.document for x in answers if any(map(varied.issuperset, _cuts(x)))}
+    numbers = {said: at for at, said in enumerate({each.said for each in answers})}
+    rows = ((at, numbers[x.said], *cut) for at, x in enumerate(answers) for cut in _cuts(x))
+    owners, said, *parts = np.fromiter(rows, np.dtype((np.int64, 4))).T
+    is_cell = _has_other_answers(parts[0], said) & _has_other_answers(parts[1], said)
+    return {answers[at].document for at in owners[is_cell]}
+
+
+def _has_other_answers(parts: Indices, said: Indices) -> NDArray[np.bool_]:
+    _, firsts, kinds = np.unique(parts, return_index=True, return_inverse=True)
+    return np.isin(kinds, kinds[said != said[firsts][kinds]])
 
 
 def _cuts(asked: Asked) -> Iterable[tuple[int, int]]:
