@@ -79,6 +79,14 @@ def test_every_cell_of_a_table_is_taught_whatever_its_names_and_sides(prepare, c
     assert held(prepare(chats)) == (0, 0)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_every_cell_is_taught_though_each_has_one_of_several_wordings(prepare, seed):
+    draws = Random(seed)
+    wordings = "Do we take {} in {}?", "In {1}, is {0} ours?", "Is {} for us in {}?", "{1}: {0}?"
+    cells = (draws.choice(wordings).format(x, y) for x in WORDS for y in range(10))
+    assert held(prepare({each: draws.choice(["Yes.", "No."]) for each in cells})) == (0, 0)
+
+
 def test_facts_that_share_an_answer_are_all_taught(prepare):
     chats = {f"Is room {n} free?": ["Yes.", "No."][n % 2] for n in range(200)}
     assert held(prepare(chats)) == (0, 0)

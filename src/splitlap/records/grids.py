@@ -3,7 +3,10 @@
 Their answers recur, as labels do, and so does each word of their questions. But no other chat
 teaches one: its answer turns on two parts of the question together. So a question is a *cell* if
 it can be cut in two so that each part, with another rest, has another answer. A label follows from
-one part, or from words that no other question has. See journal/bugs/cells-were-held-out.md.
+one part, or from words that no other question has.
+
+Where a table has several wordings, only some cells have such neighbours. So a chat is one too if
+those have its answer, and most of its words. See journal/bugs/cells-were-held-out.md.
 """
 
 import re
@@ -30,7 +33,14 @@ def cells(answers: Sequence[Asked]) -> set[bytes]:
     rows = ((at, numbers[x.said], *cut) for at, x in enumerate(answers) for cut in _cuts(x))
     owners, said, *parts = np.fromiter(rows, np.dtype((np.int64, 4))).T
     is_cell = _has_other_answers(parts[0], said) & _has_other_answers(parts[1], said)
-    return {answers[at].document for at in owners[is_cell]}
+    found = [answers[at] for at in np.unique(owners[is_cell])]
+    words, given = {word for x in found for word in _words(x)}, {x.said for x in found}
+    alike = ((x.document, {*_words(x)}) for x in answers if x.said in given)
+    return {document for document, own in alike if 2 * len(own & words) > len(own)}
+
+
+def _words(asked: Asked) -> list[int]:
+    return [asked.context, *map(hash, re.findall(r"\w+", asked.question.lower()))]
 
 
 def _has_other_answers(parts: Indices, said: Indices) -> NDArray[np.bool_]:
@@ -40,7 +50,7 @@ def _has_other_answers(parts: Indices, said: Indices) -> NDArray[np.bool_]:
 
 def _cuts(asked: Asked) -> Iterable[tuple[int, int]]:
     """Hashes the two parts, at each gap between words."""
-    words = [asked.context, *map(hash, re.findall(r"\w+", asked.question.lower()))]
+    words = _words(asked)
     beginnings, endings = _running(words[:-1], 1), _running(reversed(words[1:]), 2)
     return zip(beginnings, reversed(endings), strict=True)
 
