@@ -463,7 +463,7 @@ def test_a_moved_file_is_withdrawn_though_a_larger_one_takes_its_place(data, sta
     assert start("SEALED").report.read == {"a.txt": 1}
 
 
-@pytest.mark.parametrize("name", ["c.txt", "settled.txt", "c.txt.2026", "c.old", "9.txt-old"])
+@pytest.mark.parametrize("name", ["c.txt", "settled.txt", "c.txt.2026", "2026.bak", "9.md"])
 @pytest.mark.parametrize("is_edited", [False, True])
 def test_a_running_office_sees_a_move_though_a_larger_file_takes_its_place(
     data, start, monkeypatch, is_edited, name
@@ -476,17 +476,6 @@ def test_a_running_office_sees_a_move_though_a_larger_file_takes_its_place(
     assert watch.finds_any()
     assert (after := start("SEALED")).report.read == {"a.txt": 1}
     assert not ExclusionWatch(after.manifest, data, ["SEALED"]).finds_any()
-
-
-def test_a_file_that_grew_is_known_by_its_birth_under_any_name(data, start):
-    write(data, {"Müller/c.txt": SHARED})
-    if not excluded_later.birth(str(path := data / "Müller/c.txt")):
-        pytest.skip("this file system keeps no times of birth")
-    start("SEALED")
-    path.write_text(SHARED + "More.")
-    path.rename(data / "SEALED/2026.md")
-    write(data, {"Müller/c.txt": "Another matter. " * 9})
-    assert start("SEALED").report.read == {"a.txt": 1}
 
 
 def test_a_move_is_judged_once_the_file_in_its_place_can_be_read(data, start, monkeypatch):

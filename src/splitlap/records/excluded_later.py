@@ -1,11 +1,9 @@
 """Finds the text that was excluded after a snapshot took it. It opens no excluded file.
 
 1. A file is in doubt if a pattern names its place, or if a closed file may be it. For one that has
-   gone, that is any that has come or changed. For one whose place another has taken, it is any with
-   its size and time, or of its format, that has come: an editor's save is not told from a move.
-   So is one with its inode and birth, or of no format and with its stem or ending in its name. A
-   closed folder that cannot be listed may have any. One that was written over has not moved, nor
-   has one out of sight gone.
+   gone, that is any that has come or changed. For one whose place another has taken, it is any
+   that has come: an editor's save is not told from a move. A closed folder that cannot be listed
+   may have any. One that was written over has not moved, nor has one out of sight gone.
 2. Of the text of such a file, only that stays which a kept file holds now. What one that is
    out of sight may hold goes too, and is prepared again once that is back. So is what kept
    mail quotes of a message, unless it has the very same lines. Those stay.
@@ -22,7 +20,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from splitlap.host import birth, stat
+from splitlap.host import stat
 from splitlap.records.contents import Contents, Listing, Withdrawal, stamp_of
 from splitlap.records.exclusions import IGNORE_FILE, Exclusions
 from splitlap.records.folder import list_files
@@ -269,19 +267,13 @@ class Search:
         new = {path: x for path, x in self._newly_closed().items() if x.inode not in kept}
         stamps = {x.stamp for x in new.values()}
         edited = (each for each in new.items() if each[1].stamp not in self._known)
-        come = [path for path, x in edited if self.altered and self._arrival(path, x) not in marks]
-        kinds, births = {reader(x.name) for x in come}, {birth(str(x)) for x in come}
-        renamed = "/".join(x.name for x in come if not reader(x.name))
-        is_blind = any(x.is_shut for x in new.values())
+        has_come = any(self._arrival(path, x) not in marks for path, x in edited)
+        may_be_any = has_come or any(x.is_shut for x in new.values())
         self._locked = set()
         for name in self.altered:
-            path = self._paths[name]
-            has_come = reader(path.name) in kinds or path.stem in renamed or path.suffix in renamed
             if self._stamps[name] in stamps:
                 yield name
-            elif (is_blind or come) and tree.identity(path) not in marks:
-                if not (is_blind or has_come or any(tree.mark(path, x) in marks for x in births)):
-                    continue
+            elif may_be_any and tree.identity(path := self._paths[name]) not in marks:
                 if _can_read(path):
                     yield name
                 else:

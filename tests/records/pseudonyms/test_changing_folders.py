@@ -281,14 +281,13 @@ def test_a_note_that_is_written_over_stays_whatever_closed_file_is_saved(site, o
     assert site.open(privacy).manifest == before.manifest
 
 
-@pytest.mark.parametrize("other", ["SEALED/old.txt", "SEALED/new.pdf", ".app/state.json"])
-def test_a_note_that_is_saved_anew_stays_if_nothing_of_its_format_has_come(site, other):
+def test_a_note_that_is_saved_anew_stays_if_no_closed_file_has_come(site):
     site.write("SEALED/old.txt", LATER[0])
     (site.data / "SEALED/0.txt").symlink_to("../local/0.txt")
     before = site.open(privacy := Privacy(True, exclude=("SEALED",)))
     (site.data / "local/0.txt").unlink()
     site.write("local/0.txt", LATER[1])
-    site.write(other, *LATER[2:4])
+    site.write("SEALED/old.txt", *LATER[2:4])
     assert site.open(privacy).manifest == before.manifest
 
 
