@@ -608,4 +608,5 @@ None of these injects a fault.
 |---|---|---|
 | `test_a_verdict_in_any_words...` | Replaced by `test_an_unread_yes_or_no...`, with more names and values. A row with `billable` is now held back, where it had to be taught | Read independently: looser in that, which is the fix's stated cost |
 | `test_the_facts_of_a_matter_rate_nothing`, `test_a_tick_box_about_something_else...` | Their chats now have `approved`, since such facts hold a row back without it | Read independently: looser, likewise |
+| `test_a_note_that_is_saved_anew_stays_if_nothing_of_its_format_has_come` | It keeps only the case in which no closed file has come. A new one of another format may be the moved file, so it now withdraws, as `test_a_running_office_sees_a_move...` requires | awaits its independent check |
 | `test_a_remark_is_no_better_answer...` | Five more cases. The sound "Great question! No reply is needed." is now held back, and is an expected failure | Read independently: a regression, kept since far fewer remarks are taught |

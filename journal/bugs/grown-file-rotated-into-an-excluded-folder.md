@@ -10,4 +10,4 @@
 
 **Cost.** An editor's excluded backup now withdraws what a save has removed more often. While the new file is locked, the old text is still sent, since to withdraw it would cost a saved file all of its text.
 
-**Under a wholly new name** it was still sent, as the independent test of the fix showed. A closed file now also counts if it has the other's inode and time of birth. One that was saved anew or copied, and has neither its format nor a part of its name, is still missed.
+**Under a wholly new name** it was still sent, as the independent test of the fix showed. Knowing it by its inode and birth still missed one that had been saved anew. So any closed file that comes now counts, and the rules of format and name are gone. A save by replacing, beside any such file, withdraws the lines that it removed and begins a new session.

@@ -73,7 +73,7 @@ ONLY_WHOLE = (
 )
 EXCLUDED = (
     "Withdrawing %s (%s). Lines that other files also hold stay, and so does what the model has "
-    "learnt."
+    "learnt. A file that was only saved anew may look moved, and loses just its deleted lines."
 )
 OTHER_FOLDER = (
     "this job's text was read from another folder than {}, so nothing could be excluded from it. "
