@@ -49,3 +49,15 @@ That looked like a fix, so it was built: for prose, outside rounds, while much t
 | The outputs too | 0.149 | 69, 25, 17 |
 
 A laggard's mean loss had hidden that its answers go unlearnt. Rounds might mend them, but not for one that leaves or allows none. So it was taken out. It may suit a turn in which nobody has chats, which was not run on real nodes.
+
+## Written rows beside its own
+
+With tables as the laggards, and as many passes as before, half of them on rows that the teacher wrote:
+
+| | kept | the laggards' loss |
+|---|---|---|
+| Its own 24 rows | 72, 67 | 1.21, 1.39 |
+| Both | 84, 81 | 1.25, 1.33 |
+
+That halves the loss, and costs the laggards nothing, but is far from the 95% that `test_anchored_text_keeps_its_gain_through_three_laggards` asks. **It was not built.** A server would need to generate, and to keep a teacher for offices of which it has no anchors. Its passes would also need their own lines in the audit.
+Servers can now [rehearse public prose](bugs/answers-alone-ruined-prose.md), but only toward the base model. Held to the weights that a round began from, that text won nothing beside the offices' own anchors.

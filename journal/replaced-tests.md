@@ -610,3 +610,12 @@ None of these injects a fault.
 | `test_the_facts_of_a_matter_rate_nothing`, `test_a_tick_box_about_something_else...` | Their chats now have `approved`, since such facts hold a row back without it | Read independently: looser, likewise |
 | `test_a_note_that_is_saved_anew_stays_if_nothing_of_its_format_has_come` | It keeps only the case in which no closed file has come. A new one of another format may be the moved file, so it now withdraws, as `test_a_running_office_sees_a_move...` requires | awaits its independent check |
 | `test_a_remark_is_no_better_answer...` | Five more cases. The sound "Great question! No reply is needed." is now held back, and is an expected failure | Read independently: a regression, kept since far fewer remarks are taught |
+
+## Checks in pieces, and the cells of tables
+
+None is a fault test. The independent test of answers read them, and found each as strict or stricter.
+
+| test | change |
+|---|---|
+| `test_an_office_with_more_chats_than_a_check_has_room_for_is_not_called_learnt` | Its assertion is now of the first piece, in `test_an_office_of_thousands_is_learnt_once_each_chat_has_been_asked_once`. |
+| Three of `test_vouching.py`, and `test_labels_among_long_notes_give_only_their_share` | They had a grid for labels, and now have labels that follow from a word. `test_so_is_one_in_which_that_release_held_out_cells` keeps the older draw of a grid. |

@@ -40,6 +40,7 @@ RULES = {
     "heavier": "24 of its rows, with three times the weight",
     "public": "rows of Python's manual",
     "written": "rows that the teacher writes",
+    "both": "24 of its rows, and as often those that the teacher writes",
     "held later": "lost, and then as many steps on its anchors and the laggards' alone",
     "taught again": "lost, and then a second pass, beside the laggards' anchors",
     "together": "the control: all are there from the start",
@@ -130,6 +131,8 @@ class Study:
                 return self.anchors(self._rows(" ".join(topics["execmodel"].split())))
             case "written":
                 return self.anchors(self._written(128))
+            case "both":
+                return 5 * self._stand_ins("own") + self._stand_ins("written")
         return []
 
     def follow(self, rule: str) -> None:

@@ -230,6 +230,12 @@ def test_a_lost_snapshot_is_made_again_as_the_release_before_split_it(tmp_path):
     assert again.text.digest == old.digest
 
 
+def test_so_is_one_in_which_that_release_held_out_cells(tmp_path):
+    new = Office(tmp_path / "new").read({"a.jsonl": GRID}).text
+    old = Office(tmp_path / "old").read({"a.jsonl": GRID}, choice=older_choices(new.digest)[0]).text
+    assert old.manifest.held_out.documents > new.manifest.held_out.documents == 0
+
+
 @pytest.mark.parametrize(
     ("name", "line", "left_out"),
     [
