@@ -570,7 +570,7 @@ An independent reading compared the old tests with the new, and ran none. No dra
 | test | what changed | verdict |
 |---|---|---|
 | test_rounds: `test_a_round_ends_without_a_pupil_that_has_gone...` | The office that has finished is called once more, as company for the one that came back | Awaits its independent check |
-| test_rounds: `test_the_pupils_of_a_round_stay...` | Replaced by `test_no_office_that_is_here_is_left_to_be_undone...`, in which nobody may be undone at all | Awaits its independent check |
+| test_rounds: `test_the_pupils_of_a_round_stay...` | Replaced by `test_no_office_that_is_here_is_left_to_be_undone...`, in which nobody may be undone at all, and by `..._that_had_no_room_and_was_undone`, which has the old case | Awaits its independent check |
 | test_rounds: `test_only_an_office_with_wrong_answers...` | An office with right answers has rounds too, and the free-form one still has none | Awaits its independent check |
 | test_rounds: `test_rounds_that_only_do_harm...`; test_round_gains: `test_long_numbers...` | As they were before the second flat round was undone: three rounds for two, and the expected failure passes | Awaits its independent check |
 | test_learnt_answers | The offices that anchors must hold allow no round, or they would be pupils | Awaits its independent check |

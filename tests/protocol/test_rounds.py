@@ -236,6 +236,21 @@ def test_company_at_most_doubles_a_rounds_steps_and_keeps_two_rounds_for_itself(
     assert max(x["round"] for x in calls if x["client"] != "client-1") == MOST_ROUNDS - 2
 
 
+def test_the_pupils_of_a_round_stay_for_an_office_that_had_no_room_and_was_undone(monkeypatch):
+    def count_right(kind, taught, *more):
+        is_undone = world.referee.counts["round"] > 6 and not any(map(is_round, taught))
+        return counted("noisy" if kind == "quick" and is_undone else kind, taught, *more)
+
+    drawn, counted = scenario(*["quick"] * 6, "slow"), office.count_right
+    *others, slow = drawn.offices
+    offices = *others, dataclasses.replace(slow, chats=20)
+    monkeypatch.setattr(office, "count_right", count_right)
+    world = World(dataclasses.replace(drawn, offices=offices))
+    calls = events(run_with_rounds(world), "round")
+    (when,) = (x["generation"] for x in calls if (x["client"], x["round"]) == ("client-6", 1))
+    assert {x["client"]: x["round"] for x in calls if x["generation"] == when}["client-7"] == 3
+
+
 @pytest.mark.parametrize(("falls", "count"), [(0, 1), (1, 3)])
 def test_rounds_that_only_do_harm_leave_the_model_from_before_them(monkeypatch, falls, count):
     def count_right(kind, taught, *more):
