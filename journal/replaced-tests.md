@@ -570,7 +570,7 @@ An independent reading compared the old tests with the new, and ran none. No dra
 | test | what changed | verdict |
 |---|---|---|
 | test_rounds: `test_a_round_ends_without_a_pupil_that_has_gone...` | The office that has finished is called once more, as company for the one that came back | Awaits its independent check |
-| test_rounds: `test_the_pupils_of_a_round_stay...` | Replaced by `test_no_office_that_is_here_is_left_to_be_undone...`, in which nobody may be undone at all | Awaits its independent check |
+| test_rounds: `test_the_pupils_of_a_round_stay...` | Replaced by `test_no_office_that_is_here_is_left_to_be_undone...`, in which nobody may be undone at all, and by `..._that_had_no_room_and_was_undone`, which has the old case | Awaits its independent check |
 | test_rounds: `test_only_an_office_with_wrong_answers...` | An office with right answers has rounds too, and the free-form one still has none | Awaits its independent check |
 | test_rounds: `test_rounds_that_only_do_harm...`; test_round_gains: `test_long_numbers...` | As they were before the second flat round was undone: three rounds for two, and the expected failure passes | Awaits its independent check |
 | test_learnt_answers | The offices that anchors must hold allow no round, or they would be pupils | Awaits its independent check |
@@ -608,4 +608,14 @@ None of these injects a fault.
 |---|---|---|
 | `test_a_verdict_in_any_words...` | Replaced by `test_an_unread_yes_or_no...`, with more names and values. A row with `billable` is now held back, where it had to be taught | Read independently: looser in that, which is the fix's stated cost |
 | `test_the_facts_of_a_matter_rate_nothing`, `test_a_tick_box_about_something_else...` | Their chats now have `approved`, since such facts hold a row back without it | Read independently: looser, likewise |
+| `test_a_note_that_is_saved_anew_stays_if_nothing_of_its_format_has_come` | It keeps only the case in which no closed file has come. A new one of another format may be the moved file, so it now withdraws, as `test_a_running_office_sees_a_move...` requires | awaits its independent check |
 | `test_a_remark_is_no_better_answer...` | Five more cases. The sound "Great question! No reply is needed." is now held back, and is an expected failure | Read independently: a regression, kept since far fewer remarks are taught |
+
+## Checks in pieces, and the cells of tables
+
+None is a fault test. The independent test of answers read them, and found each as strict or stricter.
+
+| test | change |
+|---|---|
+| `test_an_office_with_more_chats_than_a_check_has_room_for_is_not_called_learnt` | Its assertion is now of the first piece, in `test_an_office_of_thousands_is_learnt_once_each_chat_has_been_asked_once`. |
+| Three of `test_vouching.py`, and `test_labels_among_long_notes_give_only_their_share` | They had a grid for labels, and now have labels that follow from a word. `test_so_is_one_in_which_that_release_held_out_cells` keeps the older draw of a grid. |
