@@ -562,7 +562,7 @@ An independent reading compared the old tests with the new, and ran none. No dra
 |---|---|---|
 | test_polling: `test_a_date_that_has_passed_is_read_again...`, `test_a_date_has_passed_only_by_the_clock...` | Deleted with `Expiries`: no date ends the wait for an office. The expected failure beside them now asks a real `Watch`, and passes | awaits its independent check |
 | `test_status_says_why_each_box_is_not_at_work` | It also dismisses the office with the expired invite, which the job now awaits | awaits its independent check |
-| `test_a_revoked_machine_that_runs_its_old_data...` | Its three expected failures pass. Their etcd has three members where it had two, and the refusal has other words. They then start the real etcd too, which must be followed | awaits its independent check |
+| `test_a_revoked_machine_that_runs_its_old_data...` | Its three expected failures pass. Their etcd has three members where it had two, and the refusal has other words. They then start the real etcd too, which must be followed. The scene with two members stays as an expected failure. Each invite is rewritten to name the stolen member, as it would have when that was one | awaits its independent check |
 | `test_no_door_opens_for_a_withdrawn_or_reciting_model...` | Still two seeds of 40 steps, of which the first 12 are under a stand-in for 0.5.0. New names, holds and lost disks are drawn too, so the chains differ, and seed 4 replaces 7 so that every kind is seen. Seeds 0 to 11 all pass. `recover` and `--finish` may be cut short, `remove` is repeated only if it was, and a record must name every job that the office taught, lost ones too | awaits its independent check |
 
 ## Company in rounds

@@ -31,6 +31,8 @@ With no other server up and no list in its folder, a server still followed that 
 A starting server now asks every member that it knows, and those that they name, with requests that need no quorum. It bars the certificates that the root key has signed off, and begins with a member that another machine lists. If its invite names three machines or more, it waits until two have answered. Two endpoints are one machine if one certificate covers both.
 Until then it keeps nothing that an etcd says: the thief's could have barred the real members, with entries that nobody signed, or added to its roster.
 
-**Cost.** Two more requests at each start, and 2 s if a member is silent. An etcd that shrinks from three members to one starts no server until it has a second, or `recover --etcd` names it alone.
+**Cost.** Two more requests at each start, and 2 s if a member is silent. An etcd that shrinks from three members to one starts no server until it has a second, or that server has a new invite.
 
-**Still open.** Under an authority of the operator's own no certificate is signed off, so a running server can fall back to that etcd while the real members are silent. To refuse every endpoint of the invite that the members no longer list is the next thing to try. It was not built, since it would also refuse an etcd that is rebuilt at such an address. The operator's commands ask no second machine, but do ask the servers whether they read the same registry.
+**A bug of this fix.** The independent test of the core replaced the only member's machine twice. No server then started, even with a new invite: the operator's folder forgets no member, so each invite named three. An invite now names only the members that etcd lists, and other endpoints that answer. `test_a_new_invite_names_no_former_member_of_etcd` shows it.
+
+**Still open.** An invite of two members asks for no second, since one etcd may have two names. Under an authority of the operator's own no certificate is signed off, so a running server can fall back to that etcd while the real members are silent. To refuse every endpoint of the invite that the members no longer list is the next thing to try. It was not built, since it would also refuse an etcd that is rebuilt at such an address. The operator's commands ask no second machine, but do ask the servers whether they read the same registry.
