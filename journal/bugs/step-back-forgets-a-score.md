@@ -11,3 +11,5 @@
 **Test.** `test_a_step_back_to_a_backups_scored_model_keeps_its_score`.
 
 **Cost.** None. A checkpoint that no record scored as its newest is still withheld until offices score it, which needs no `resume`.
+
+**Another way,** which the independent test of the core found: the job had been stopped again with its offices off. The doubt of that later, unscored checkpoint passed to the scored one. It no longer does, though any other doubt still passes. `test_a_scored_model_is_in_no_doubt_because_a_later_one_is_unscored` shows it.

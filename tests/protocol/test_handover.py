@@ -231,6 +231,20 @@ def test_a_step_back_to_a_backups_scored_model_keeps_its_score():
     assert not end(leader_with(restored.updated(record).history, 2, "a")).is_doubted
 
 
+@pytest.mark.parametrize("was_scored", [True, False])
+@pytest.mark.parametrize("later_is_unscored", [True, False])
+def test_a_scored_model_is_in_no_doubt_because_a_later_one_is_unscored(
+    was_scored, later_is_unscored
+):
+    kept, later = (Kept(Reference(number, 1, "0" * 64), ()) for number in (2, 3))
+    own = Verdict(kept.reference, 2, 2, 2, is_unscored=not was_scored)
+    backup = Commit(checkpoints=(kept,), verdict=own, next_checkpoint=3)
+    verdict = Verdict(later.reference, 2, 3, 3, is_doubted=True, is_unscored=later_is_unscored)
+    stopped = Commit(checkpoints=(kept, later), verdict=verdict, next_checkpoint=4)
+    back = stopped.gone_back([kept], 1).judged_by([stopped, backup], goes_on=True)
+    assert back.is_doubted != (was_scored and later_is_unscored)
+
+
 def test_a_job_that_holds_nothing_out_needs_no_score():
     assert not end(leader_with(History(non_scorers=tuple("abc")), 1, "abc")).is_doubted
     assert not end(leader_with(History(), 1, "abc", held_out_batches=0)).is_doubted

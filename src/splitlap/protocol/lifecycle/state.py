@@ -399,7 +399,12 @@ class Commit(Struct, frozen=True, kw_only=True):
 
         best = next((v.best for x, v in judged if not v.is_inherited and is_left(x, v.best)), None)
         knowing = [(x, v) for x, v in judged if x.newest == self.newest or x.descends_from(self)]
-        doubt = any(verdict.is_doubted for _, verdict in knowing or judged)
+        heeded = knowing or judged
+        as_newest = [v for x, v in judged if x.newest == self.newest]
+        if any(v.preferred == last and not v.is_unscored for v in as_newest):
+            # That a later checkpoint lacks its scores says nothing against this one's.
+            heeded = [(x, v) for x, v in heeded if x.newest == self.newest or not v.is_unscored]
+        doubt = any(verdict.is_doubted for _, verdict in heeded)
         start, preferred, history = last, last, None
         knowing.sort(key=lambda x: x[1].history is None and x[1].preferred == last)  # unscored
         for record, verdict in knowing:
@@ -412,8 +417,7 @@ class Commit(Struct, frozen=True, kw_only=True):
                 break
         if goes_on or best is None:
             verdict = Verdict(self.newest, preferred, last, preferred, is_inherited=True)
-            own = (v.history for x, v in judged if x.newest == self.newest and v.start == last)
-            history = next(filter(None, own), None)
+            history = next((v.history for v in as_newest if v.history and v.start == last), None)
             verdict = replace(verdict, history=history, spared=tuple(sorted(judged[0][0].spared)))
         else:
             spared = tuple(sorted({number for record, _ in judged for number in record.spared}))
