@@ -8,6 +8,8 @@
 
 **Fix.** Any stop halts at its deadline, once all is saved. When the scores are in, a job that was over ends as it would have. The simulator counts that wait against the stop, whose deadline it now checks in every seed.
 
+Of 2,000 mixed seeds, four then failed. Seed 510 was a finished job's wait for its offices after a resume, which the simulator also took for a drain. Seed 1782 was a round that rightly lagged after its settings had turned the refresh off. With those checks mended, all 2,000 passed at 6c031b75. The other two, with a drain's message, were not traced by themselves.
+
 **Tests.** `test_a_stop_keeps_its_deadline_if_it_comes_as_the_text_runs_out`, and `test_the_simulator_sees_a_stop_that_passes_its_deadline`.
 
 **Cost.** Such a job shows as stopped until its verdict.
