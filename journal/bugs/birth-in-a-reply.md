@@ -13,3 +13,5 @@
 **No cure.** A quotation whose question is in no kept file reads like any other date. An excluded file is never opened.
 
 **The independent test of the fix** showed that a hearing's date in a reply was moved back by years, that only the oldest of several births went, and that "I need your date of birth" was no question. A date after a word such as "on" or "until" now stays, all the others go if several births are asked for, and any such mention counts.
+
+A second test showed that this was too wide: a mere mention of a date of birth moved the reply's deadline, in 8 of 8. Now the quotation must ask for one, and only names and words such as "mine is" may stand before the date. A birth in a longer sentence stays real, as it did.

@@ -49,3 +49,5 @@ The answers are short and hard on purpose, and none is an edit. This is still a 
 **The independent test of that** found both rules weaker than the lists in places. A remark that quoted the answer passed for an edit, in 15 of 15 rows, and one noun of the law outweighed "Forgot the". A lone `keep: 0`, or a no beside `helpful: yes`, was taught. So the names of verdicts and the surest openings are back, beside the new rules. What stands around a whole answer is weighed by itself, and only `label` or `approved` settles an unread field. With 29 more answers in the fit, six of them that test's, it errs on 81 of 437 remarks and 36 of 392 answers, and on 15 and 2 of the forties.
 
 The whole grammar then came back, but for the four forms that had held back whole answers. And a reread while a table cannot be read frees no answer that was held back, since that table may rate it.
+
+Weighing all that stands around a whole answer held back those that only add "This is not legal advice", as a second test showed. It is now weighed only if it has quotation marks or brackets.

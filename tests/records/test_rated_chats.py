@@ -576,7 +576,7 @@ def test_only_label_or_approved_outweighs_an_unread_verdict(mark):
 def test_a_remark_that_quotes_the_answer_is_no_edit_of_it(form):
     row = PAIR | {"completion": LEASE}
     assert not read(row | {"correction": form.format(LEASE)})[0]
-    assert read(row | {"correction": f"{LEASE} Serve it on the landlord."})[0]
+    assert read(row | {"correction": f"{LEASE} This is not legal advice."})[0]
     assert read(row | {"correction": LEASE.replace("must", "must not")})[0]
 
 

@@ -52,8 +52,11 @@ def is_remark(text: str, answer: str) -> bool:
     is_edit = 2 * len(new & old) > max(len(new), len(old))
     if OPENING.match(text.replace("\u2019", "'")) and not (is_edit and OPENING.match(answer)):
         return True
-    if " " in whole and whole in text and (around := words_of(text.replace(whole, " "))):
-        words = around
+    around = text.replace(whole, "").lstrip(". ") if " " in whole and whole in text else ""
+    if OPENING.match(around):
+        return True
+    if re.search(r'["\u201c\[<]', around):  # it is quoted, or has a note beside it
+        words = words_of(around)
     elif is_edit:
         return False
     else:

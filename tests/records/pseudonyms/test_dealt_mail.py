@@ -78,8 +78,9 @@ def test_a_birth_goes_that_kept_mail_quotes_without_its_question(office, tagged)
         ("Heard 04/05/2024.\nIt is {}.\n\n> Hello. What is her date of birth? Thanks.", True),
         ("> When was she born?\n{}\n> And the hearing?\n04/05/2024", True),
         ("See you 04/05/2024.\n\n> It is {}.\n>> Please confirm your date of birth.", True),
-        ("Ben 04/05/1960, Amy {}, on 04/05/2024.\n\n> I need their dates of birth.", True),
+        ("Ben 04/05/1960, Amy on {}. Trial is 04/05/2024.\n\n> I need their dates of birth.", True),
         ("Away from {} until 04/05/2024.\n\n> Please confirm your date of birth.", False),
+        ("It is {}, or 04/05/2024.\n\n> It has the wrong date of birth. When is it due?", False),
         ("It was {}, and not 04/05/2024.\n\n> When was the birth certificate lost?", False),
     ],
 )

@@ -4,6 +4,7 @@ Its labels are its column's heading, the cell before it, its table's caption, a 
 it, and its event in a chronology.
 """
 
+import re
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
@@ -26,6 +27,7 @@ from splitlap.records.pseudonyms.patterns import (
     Span,
     compiled,
 )
+from splitlap.records.pseudonyms.words import keys_of, word_set
 
 BIRTH_HEADING = compiled(rf"""(?<![a-z])(?:{BORN})s?(?:\ (?:on|year|month))?
         \W{{0,9}}(?:[(/].{{0,30}})?\Z
@@ -56,10 +58,11 @@ TELLS_OF_BIRTH = compiled(r"\bborn\b(?!\ (?:before|after))|\bbirth\ of\b")
 MAY_LABEL_BIRTH = compiled(
     r"(?<![a-z])(?:born|of\ birth|birth(?!\ (?!date|day|of\b)\w)|d[./]?o[./]?b)"
 )
-ASKS_IN_PASSING = compiled(r"\D*\bdates?\ of\ birth\b(?:\D|\d\.)*")
-OF_AN_EVENT = compiled(
-    r"\b(?:(?<!was\ )on|for|until|by|from|since|of|dated)\s(?:\w+day,?\s|the\s)?\Z"
-)
+REQUEST = compiled(r"""(?:(?:(?!\b(?:thanks?|not|never)\b|n't)[\s\S])*?
+        \b(?:send|need|let\ \w+\ have)\b[^.?!]{0,60}|>[\W\d]*(?:\w+\ )?)
+    \b(?:dates?\ of\ birth|d\.?o\.?b)\b(?!\ (?:is|was)\b)""")
+# With names, these are all that may stand before a date that is itself the answer.
+LEADS_TO_ANSWER = word_set("it is was s on the and my mine his her hers wife husband son daughter")
 
 
 def in_tables(layout: Layout) -> Iterator[Span]:
@@ -81,10 +84,14 @@ def in_tables(layout: Layout) -> Iterator[Span]:
 
 def _in_reply(question: str, text: str, reply: Cell) -> Iterator[Span]:
     """The earliest date that no word makes an event's, or all of them if several are asked for."""
-    if not (asks_birth(question) or ASKS_IN_PASSING.fullmatch(question)):
+    if not (asks_birth(question) or REQUEST.match(question)):
         return
-    every = ANY_DATE.finditer(text, reply.start, reply.end)
-    dates = [x for x in every if not OF_AN_EVENT.search(text, max(0, x.start() - 20), x.start())]
+    dates = []
+    for date in ANY_DATE.finditer(text, reply.start, reply.end):
+        before = text[max(reply.start, date.start() - LONGEST_CAPTION) : date.start()]
+        lead = keys_of(re.split(r"[\d.,;!?\n]", before)[-1])
+        if all(key in LEADS_TO_ANSWER or is_name(key) for key in lead):
+            dates.append(date)
     for date in dates if NAMES_BIRTHS.search(question) else earliest(dates):
         yield Span(*date.span(), Kind.BIRTH)
 
