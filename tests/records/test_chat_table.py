@@ -10,6 +10,7 @@ from checks import HEAD, check, pieces, standing_by, texts_of
 from snapshots import open_snapshot
 
 from splitlap.client.answer_check import SAMPLED_BATCHES, AnswerCheck
+from splitlap.client.commentary import tell_score
 from splitlap.client.learner import Learner
 from splitlap.client.lessons import Lessons
 from splitlap.client.scoring import Scoring
@@ -176,6 +177,16 @@ def test_an_office_of_thousands_is_learnt_once_each_chat_has_been_asked_once(tmp
     assert own.state == "free-form" and own.right + own.not_judged.not_asked == 1500 > own.right
     assert standing_by(last).state == "learnt"
     assert sum(sent) < 1.1 * len(chats_of(text).in_batches(range(1500)))
+
+
+def test_the_office_is_told_only_of_a_checks_last_piece(tmp_path, caplog):
+    text, _ = office(tmp_path, [*map(str, range(1500))], prose_length=512)
+    with caplog.at_level("INFO"):
+        for marks, _ in pieces(text):
+            tell_score(m.Evaluate((1, 1), is_check=True), m.Score(0, 0, marks=marks))
+    assert [x for x in caplog.messages if "office's chats" in x] == [
+        "This office's chats: 1,500 of 1,500 right."
+    ]
 
 
 def test_no_more_is_asked_where_most_of_the_sample_is_wrong(tmp_path):

@@ -24,6 +24,8 @@ _log = logging.getLogger(__name__)
 
 
 def tell_score(order: Evaluate, score: Score) -> None:
+    if order.is_check and score.marks.census and score.marks.census.has_more:
+        return  # a large office's check has dozens of pieces
     times = {UNTRAINED: "before training", EARLIER: "at an earlier checkpoint"}
     when = "without the starting adapter" if order.of_base else times.get(order.block, "now")
     if score.tokens:
