@@ -1,6 +1,7 @@
 """Rounds go on while they gain, and the job hands over the lowest that they reach."""
 
 import pytest
+from msgspec.structs import replace
 
 from splitlap.protocol.evaluation import Candidate, History
 from splitlap.protocol.handover import hand_over
@@ -8,9 +9,9 @@ from splitlap.protocol.marks import Marks, OfficeMarks, Totals
 from splitlap.protocol.round_gains import undone
 
 
-def counted(wrong, nats):
+def counted(wrong, nats, others=0):
     marks = Marks(None, Totals(nats, 40, 0, 0, 1), Totals(40 - wrong, 40, 0, 0, 1), missed=wrong)
-    return OfficeMarks(answers=marks)
+    return OfficeMarks(answers=replace(marks, others_missed=others))
 
 
 def after(*rounds):
@@ -42,6 +43,15 @@ def states(history):
 )
 def test_one_whole_round_that_gains_nothing_is_the_last(count, state):
     assert states(after(("", {"a": (36, 100)}), ("a", {"a": count}))) == [state]
+
+
+@pytest.mark.parametrize(
+    ("then", "now", "model"),
+    [((3, 9, 15), (0, 9, 5), 2), ((3, 9, 15), (4, 9, 1), 2), ((0, 9, 5), (1, 9, 17), 1)],
+)
+def test_wrong_answers_beyond_the_sample_count_whatever_the_sample_has(then, now, model):
+    history = after(("", {"a": then}), ("a", {"a": now}))
+    assert hand_over(history, Candidate(2)).number == model
 
 
 def test_a_round_is_set_against_the_lowest_and_not_the_last():

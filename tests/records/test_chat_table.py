@@ -163,6 +163,7 @@ def test_an_answer_that_was_undone_is_found_among_thousands(tmp_path, has_taught
     *_, (marks, _) = pieces(text, wrong, lessons, has_taught_all)
     own = standing_by(marks)
     assert (own.state, own.wrong, own.right) == ("learning", len(wrong), 1500 - len(wrong))
+    assert marks.answers.others_missed == 1
     lessons.begin(table, 1, has_sent_some=False)
     taught = (lessons.batch(table, at).owners for at in range(marks.answers.lesson))
     assert {*wrong} <= {*chain(*(each.ravel().tolist() for each in taught))}

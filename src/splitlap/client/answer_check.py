@@ -80,10 +80,8 @@ class AnswerCheck:
             return marks
         chats, sample = self._chats, self._sampled.answers
         self._lessons.note(chats, self._doubts)
-        marks = replace(marks, near_misses=0, missed=self._missed)
-        if not marks.missed:  # any that have not been asked stay wrong
-            others = self._lessons.suspects(chats, [each.owner for each in sample])
-            marks = replace(marks, others_missed=len(others))
+        others = self._lessons.suspects(chats, [each.owner for each in sample])  # asked or not
+        marks = replace(marks, near_misses=0, missed=self._missed, others_missed=len(others))
         return self._lessons.plan(chats, doubts_of(sample), marks)
 
     def _census(self) -> Census | None:

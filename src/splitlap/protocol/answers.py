@@ -40,6 +40,7 @@ class Count(Struct, frozen=True, array_like=True):
     lesson: int = 0  # this and the next are as in `Marks`
     lacks_a_kind: bool = False
     nats: float = 0  # their summed loss
+    more_wrong: int = 0  # vouched ones beyond these answers, that `wrong` leaves out
 
     @classmethod
     def of(cls, marks: Marks | None) -> "Count":
@@ -47,10 +48,10 @@ class Count(Struct, frozen=True, array_like=True):
             return cls()
         right = min(marks.exact.n, round(marks.exact.x))
         wrong = min(marks.exact.n - right, marks.missed)
-        wrong += min(marks.others_missed, right // 2)  # which cannot show that most are
+        others = 0 if wrong else min(marks.others_missed, right // 2)  # so never most
         loss = round(marks.chats.mean, 4)
-        plan = marks.lesson, marks.lacks_a_kind
-        return cls(marks.exact.n, right, wrong, loss, *plan, marks.chats.x)
+        plan, more = (marks.lesson, marks.lacks_a_kind), marks.others_missed - others
+        return cls(marks.exact.n, right, wrong + others, loss, *plan, marks.chats.x, more)
 
     @property
     def has_long_lesson(self) -> bool:

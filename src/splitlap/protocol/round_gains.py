@@ -70,4 +70,8 @@ def _pairs(checks: Checks, lowest: int, later: int) -> Pairs:
 
 
 def _more_wrong(pairs: Pairs) -> int:
-    return sum(now.taught.wrong - then.taught.wrong for then, now in pairs)
+    return sum(_wrong(now) - _wrong(then) for then, now in pairs)
+
+
+def _wrong(check: Check) -> int:
+    return check.taught.wrong + check.taught.more_wrong
