@@ -80,7 +80,7 @@ One run of `many-answers` at 29d9ce99, on SmolLM2-135M-Instruct with the main jo
 
 By their own counts, 313 offices had then learnt all of their chats, and 7,537 of the 8,356 that were asked were right. Release 0.5.0 had 10% after its first round. In stock `transformers`, the export gave **2,020 of the 2,600 facts in a new wording,** which is 78% for a target of 90%. Of the offices that were called learnt, three had a wrong answer there.
 
-All 100 offices that had only the second round learnt all. Of the 296 small ones in the first, 83 had wrong answers at the end, and so had the four large ones. Whether the second round undid those is not traced.
+All 100 offices that had only the second round learnt all. Of the 296 small ones in the first, 83 had wrong answers at the end, and so had the four large ones. [The second round undid them.](bugs/a-later-round-undid-the-first.md)
 
 The two rounds took 40 minutes, so the target of 30 is **missed** on this small model already. At the main job's size their 1,050 steps would take 1.9 hours, at the 6.4 s above.
 
