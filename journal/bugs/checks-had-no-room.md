@@ -17,4 +17,6 @@ A false claim of more is heeded for twice the micro-batches that the office has 
 
 **Tests.** `test_an_answer_that_was_undone_is_found_among_thousands`, `test_an_office_of_thousands_is_learnt_once_each_chat_has_been_asked_once`, `test_a_large_office_is_asked_until_its_check_is_whole` and `test_no_claim_makes_a_check_outlast_the_text_or_the_limit_or_a_stop`.
 
-**Cost.** After each round, all wait for one forward pass over the largest office's vouched chats, unless most of its sample is wrong. For a lone office with 30,012 chats that took about 85 s, beside a main pass of about 200 s, in one run on a tiny model. A second check of the same weights now asks nothing again. An office that restarts begins its check anew.
+At first every round waited for the whole check. An office of 30,012 chats with twelve wrong facts then spent two thirds of each round's time on it. So where the sample itself calls for a round, an office gets three pieces and twice its lesson. The rest is asked once those are right, or at the ending.
+
+**Cost.** An ending waits for one forward pass over the largest office's vouched chats, unless most of its sample is wrong. For a lone office with 30,012 chats that took about 85 s, beside a main pass of about 200 s, in one run on a tiny model. A second check of the same weights now asks nothing again. An office that restarts begins its check anew.

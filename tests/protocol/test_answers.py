@@ -10,7 +10,7 @@ from splitlap.operator.monitoring import words
 from splitlap.protocol.answers import MOST_PASSES, Check, Count, standing, with_check
 from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.handover import hand_over
-from splitlap.protocol.leader.checking import Checking
+from splitlap.protocol.leader.checking import MOST_TRIES, Checking
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import ToShard
 from splitlap.protocol.leader.findings import by_office
@@ -114,12 +114,12 @@ def ended(leader, **rights):
     return status
 
 
-def pieces_ordered(leader, needed, seconds=0):
+def pieces_ordered(leader, needed, seconds=0, right=40, is_last=False):
     """Counts the checks that an office is asked for, if it has more until it has made `needed`."""
     count, record = 0, leader.measures.record
-    while leader.evaluator.check(record, now := 1000 + count * seconds):
+    while leader.evaluator.check(record, now := 1000 + count * seconds, is_last=is_last):
         count += 1
-        own = OfficeMarks(answers=marks(40), census=Census(40, has_more=count < needed))
+        own = OfficeMarks(answers=marks(right), census=Census(40, has_more=count < needed))
         leader.from_shard("server", Scored({}, {"a": own}), now)
         leader.from_shard("server", Scored(), now)
     return count
@@ -146,6 +146,12 @@ def having_taught(steps, max_seconds=None):
 
 def test_a_large_office_is_asked_until_its_check_is_whole():
     assert pieces_ordered(having_taught(640), needed=10) == 10
+
+
+def test_where_a_round_is_due_anyway_only_an_ending_waits_for_all_of_it():
+    leader = having_taught(640)
+    assert pieces_ordered(leader, needed=10, right=39) == MOST_TRIES
+    assert pieces_ordered(leader, needed=10, right=39, is_last=True) == 10
 
 
 def test_no_claim_makes_a_check_outlast_the_text_or_the_limit_or_a_stop():

@@ -6,7 +6,7 @@ it has learnt.
 
 A large office checks in pieces, and is asked again while it has more: see `client/answer_check.py`.
 Whatever it claims, that ends after twice the micro-batches that it has taught, or after a small
-share of the job's time limit.
+share of the job's time limit. Where its sample calls for a round, it ends after twice that lesson.
 """
 
 from collections import Counter
@@ -38,7 +38,7 @@ class Checking:
         unchecked = (x for x, own in standings.items() if own.state == "unchecked")
         return {x for x in unchecked if x in here and steps.get(x) and self._tries[x] < MOST_TRIES}
 
-    def owing_pieces(self, book: CheckBook, newest: Record, now: float) -> set[str]:
+    def owing_pieces(self, book: CheckBook, newest: Record, now: float, is_last: bool) -> set[str]:
         """Names those who are here, and may go on with their check of those weights."""
         self._turn_to(newest)
         steps = newest.candidate.steps
@@ -47,8 +47,14 @@ class Checking:
             self._pieces_until = now + self._patience
         if self._pieces_until is not None and now > self._pieces_until:
             return set()
-        most = {x: MOST_TRIES + 2 * steps.get(x, 0) // CHECKED_BATCHES for x in offices}
-        return {x for x in offices if steps.get(x) and self._tries[x] < most[x]}
+        sizes = {x: steps[x] for x in offices if steps.get(x)}
+        standings = book.standings(newest.weights_from)
+        for office in sizes:
+            sample = book.checks[office][-1].taught
+            if standings[office].wants_round and sample.right < sample.answers and not is_last:
+                sizes[office] = min(sizes[office], sample.lesson)
+        most = {x: MOST_TRIES + 2 * size // CHECKED_BATCHES for x, size in sizes.items()}
+        return {office for office in most if self._tries[office] < most[office]}
 
     def _turn_to(self, newest: Record) -> None:
         if self._tried_on != newest.weights_from:

@@ -110,11 +110,13 @@ class Evaluator:
         """Tells how far the newest checkpoint has learnt the answers of each teacher of chats."""
         return self.history.standings(self.measures.record.weights_from)
 
-    def check(self, newest: Record, now: float, only: set[str] | None = None) -> bool:
+    def check(
+        self, newest: Record, now: float, only: set[str] | None = None, is_last: bool = False
+    ) -> bool:
         """Has those who are here count their right answers. Tells whether counts are to come."""
         owing = self._checking.owing(self.history, newest)
         if not self.is_stopping:
-            owing |= self._checking.owing_pieces(self.history, newest, now)
+            owing |= self._checking.owing_pieces(self.history, newest, now, is_last)
         asked = (owing if only is None else owing & only) - self._late
         if asked and self.scoring is None:
             self._checking.note_asked(asked, newest)
@@ -351,7 +353,7 @@ class Evaluator:
             self._catching_up = True
             self._begin(Record(), t.StartEvaluation(last=True), now)
         is_due = self._catching_up or self.score(newest, now, last=True)
-        return is_due or self._checks_again(newest, now) or self.check(newest, now)
+        return is_due or self._checks_again(newest, now) or self.check(newest, now, is_last=True)
 
     def _reopen_for_arrivals(self, number: int) -> None:
         """Those who have come since its scoring ended score it too. The others' scores stand."""
