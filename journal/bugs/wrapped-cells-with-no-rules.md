@@ -24,4 +24,4 @@ On the 28 forms and seven more, printed with no rules, misses fell from 6 to 1 a
 
 **No cure.** "7302661" over "845" in a table that is drawn line by line is also two rows' values. Joining those would misread ledgers.
 
-**The independent test of that** found a form whose last value wraps taken for one whose values are pushed down, so that 7 of 12 births left their labels and stayed real. That now needs a value that wraps above the last label, and two lines that end in colons are two labels. A cell whose lines stand between its neighbours' is no list of entries. In its 80 other tables, real births had fallen from 72 to about 17. Among those left are two columns that Chromium prints under a wrapped "Date of birth", which was not looked into.
+**The independent test of that** found a form whose last value wraps taken for one whose values are pushed down, so that 7 of 12 births left their labels and stayed real. That now needs a value that wraps above the last label, and two lines that end in colons are two labels. A cell whose lines stand between its neighbours' is no list of entries. In its 80 other tables, real births had fallen from 72 to about 17. Among those left are two columns that Chromium prints under a wrapped "Date of birth". That heading now counts as a broken value too, which was tried on drawn tables and not on Chromium's.

@@ -470,6 +470,7 @@ def printed(lines, by_line):
     [
         ["Date of/birth|Social security/number|Fee", "17 September/1911|512-44-/9087|50"],
         ["Child|Date of/birth", "The eldest/son|17/September/1911", "Second|May 22,/1914"],
+        ["Child|Date of/birth", "Eldest|10.03.1910", "Second|11.03.1912"],
         ["Work|Nurse", "Date of/birth|17 September/1911", "Social security/number|512-44-/9087"],
     ],
 )

@@ -634,5 +634,6 @@ def test_a_correction_that_names_no_matter_is_taught():
 
 
 @pytest.mark.xfail(strict=True, reason="the same words could be the answer")
-def test_any_remark_under_correction_holds_its_row_back():
-    assert not read(PAIR | {"correction": "Ask for the lease first."})[0]
+@pytest.mark.parametrize("remark", ["Ask for the lease first.", "Scrap it"])
+def test_any_remark_under_correction_holds_its_row_back(remark):
+    assert not read(PAIR | {"correction": remark})[0]

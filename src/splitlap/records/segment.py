@@ -41,7 +41,7 @@ from splitlap.records.edited_chats import Answer, EditedChats, answers, taught_o
 from splitlap.records.exchanges import BadAnswers, phrases
 from splitlap.records.families import Families, digest_of
 from splitlap.records.folder import NO_TEXT, Placed
-from splitlap.records.formats.found import CHECK
+from splitlap.records.formats.found import CHECK, DAMAGED
 from splitlap.records.formats.readers import TABLES, reader
 from splitlap.records.layouts import BAD_ANSWER, MARKED_OFF, NO_ANSWER
 from splitlap.records.lines import Line, digests_of, lines_of, split_lines
@@ -296,8 +296,11 @@ class Segment:
         """
         unread = unread_in(self._report) | earlier.mounts.intersection(self._report.bare_folders)
         is_blind = any(is_within(name, unread) for name in earlier.held.keys() - self.held.keys())
-        tables = (name for name in self._report.skipped if reader(name) in TABLES)
-        is_blind |= any(has_failed(name, self._report) for name in tables)
+        is_blind |= any(  # a table of ratings, or its folder
+            has_failed(name, self._report) or DAMAGED in reasons
+            for name, reasons in self._report.skipped.items()
+            if reader(name) in (*TABLES, None)
+        )
         struck = set(
             earlier.struck if is_blind or is_rest else ()
         )  # a file out of sight may rate them

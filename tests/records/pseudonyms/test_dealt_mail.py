@@ -81,6 +81,11 @@ def test_a_birth_goes_that_kept_mail_quotes_without_its_question(office, tagged)
         ("Ben 04/05/1960, Amy on {}. Trial is 04/05/2024.\n\n> I need their dates of birth.", True),
         ("Away from {} until 04/05/2024.\n\n> Please confirm your date of birth.", False),
         ("It is {}, or 04/05/2024.\n\n> It has the wrong date of birth. When is it due?", False),
+        pytest.param(
+            "The date you want is {}. Trial is 04/05/2024.\n\n> What is her date of birth?",
+            True,
+            marks=pytest.mark.xfail(strict=True, reason="a hearing's date has such words too"),
+        ),
         ("It was {}, and not 04/05/2024.\n\n> When was the birth certificate lost?", False),
     ],
 )

@@ -182,12 +182,16 @@ def test_a_dealt_corpus_obeys_the_rows_that_are_held_back(tmp_path):
     assert [*dealt] == ["Is 8 due?"]
 
 
-def test_a_reread_frees_no_answer_while_its_ratings_cannot_be_read(office):
+@pytest.mark.parametrize("is_half_written", [False, True])
+def test_a_reread_frees_no_answer_while_its_ratings_cannot_be_read(office, is_half_written):
     rows = [{"id": n, "prompt": f"When is reply {n} due?", "completion": "Soon."} for n in (7, 8)]
     (table := (data := office.write(rows)) / "ratings.csv").write_text("id,rating\n7,bad")
     where = data, office.folder / "node", office.model, office.job, 1
     open_snapshot(*where, privacy=KEEP_NAMES)
     table.unlink()
-    table.symlink_to(office.folder / "away.csv")
+    if is_half_written:
+        table.with_suffix(".xlsx").write_bytes(b"PK\3\4")
+    else:
+        table.symlink_to(office.folder / "away.csv")
     again = open_snapshot(*where, privacy=KEEP_NAMES, reread="changes")
     assert "reply 7" not in shown(office, again) and "reply 8" in shown(office, again)

@@ -24,7 +24,8 @@ MONTH = (
 )
 DAY = r"\d\d?(?:st|nd|rd|th)?"
 # Without its spaces. A month over a figure may be a column's heading, so that needs its comma.
-VALUE = re.compile(rf"(?:{DAY}{MONTH},?|{MONTH}{DAY},)(?:\d{{4}})?|\d+(?:[-/]\d+)+[-/]?", re.I)
+DATE = rf"(?:{DAY}{MONTH},?|{MONTH}{DAY},)(?:\d{{4}})?"
+VALUE = re.compile(rf"{DATE}|\d+(?:[-/]\d+)+[-/]?|dateofbirth:?", re.I)  # or that one heading
 
 Cells = list[Row]  # a table's row
 
