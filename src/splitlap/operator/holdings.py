@@ -80,7 +80,7 @@ def shortage(cluster: Cluster, servers: Mapping[str, str], alive: set[str], said
 
 def _without_withdrawn(cluster: Cluster, commits: Sequence[Commit]) -> Sequence[Commit]:
     """The operator may delete the checkpoints of earlier jobs that a removal has withdrawn."""
-    if not (removed := cluster.roster.read().removed):
+    if len(commits) == 1 or not (removed := cluster.roster.read().removed):
         return commits
     earlier = other_jobs(cluster.shared, commits[-1].job)
     clean = (x.commit for x in earlier if not among(removed, known_teachers(x.job, x.commit)))
