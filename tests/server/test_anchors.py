@@ -253,6 +253,26 @@ def test_a_pupil_is_held_on_its_prose_alone_and_to_what_it_was_before_its_rounds
     assert (server.targets("a"), server.targets("a", is_chat=True)) == ({b"0"}, {b""})
 
 
+@pytest.mark.parametrize(("learnt", "teacher"), [("a", b"0"), ("", b"2")])
+def test_a_pupil_that_goes_in_mid_round_is_held_to_the_answers_that_it_had_right(learnt, teacher):
+    server = Server(chats=[2, 3])
+    server.teach("a", *range(4))
+    for pupils in "ab", "ab", "b":
+        server.close("a", pupils=frozenset(pupils), learnt=frozenset(learnt))
+        server.run()
+    assert server.targets("a", is_chat=True) == {teacher}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its prose gives it a teacher")
+def test_so_is_one_that_has_only_chats():
+    server = Server(chats=range(4))
+    server.teach("a", *range(4))
+    for held, pupils in ("", "ab"), ("", "ab"), ("a", "b"):
+        server.close(held, pupils=frozenset(pupils), learnt=frozenset(held))
+        server.run()
+    assert server.targets("a", is_chat=True) == {b"0"}
+
+
 def test_a_round_looks_mostly_at_idle_offices_answers_and_at_each_in_turn():
     server, idle, pupils = Server(chats=[3]), "abcd", frozenset("efghijklmnop")
     for office in *idle, *pupils:

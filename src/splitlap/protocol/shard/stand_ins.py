@@ -68,7 +68,8 @@ class StandIns:
         kept.call_up(close.held)
         self.anchors.drop_stale(close.held, here, self.merges.merges)
         newly_idle = close.held.keys() - (self.held.keys() - self.anchors.have_taught)
-        newly_idle |= close.held.keys() & self._pupils - close.pupils
+        # A pupil that was right before the round may be wrong in the middle of it.
+        newly_idle |= close.held.keys() & self._pupils - close.pupils - close.learnt
         self.anchors.have_taught.clear()
         self.held, self._pupils, self._targets_earned = close.held, close.pupils, 0
         self._learnt = close.learnt
