@@ -540,7 +540,7 @@ An independent reading compared the old tests with the new, and ran none. No dra
 | test | what changed | verdict |
 |---|---|---|
 | test_rounds: `..._no_round_beyond_its_terms...`, `test_no_claim_gets_a_lesson...` | A first lesson may have 16 micro-batches for each chat, where it had 2. The bound stops doubling at 64 | **Looser** on purpose: a false claim gets up to eight times as much in the first three rounds. The values are still exact |
-| test_rounds: `test_rounds_that_only_do_harm...` | An office whose loss falls once has three rounds, where it had two | A little **looser**, on purpose: one more harmful round is allowed. The model from before them must still be kept |
+| test_rounds: `test_rounds_that_only_do_harm...` | An office whose loss falls once has three rounds, where it had two | A little **looser**, on purpose: one more harmful round is allowed. The model from before them must still be kept. This and the next were undone, and [came back](#company-in-rounds) |
 | test_round_gains: `test_long_numbers...` | The expected failure passes, and three cases are new | Stricter. Two of them bound the extra round |
 | test_rounds: `test_a_rounds_rate_falls...`; `simulator/rounds` | A long round could have a lag, and now none may | Stricter |
 | test_lessons: `test_lessons_grow_only...` | 8, 16 and 32 passes, where it had 1, 2 and 4 | As strict, for a changed rule |
@@ -552,53 +552,55 @@ An independent reading compared the old tests with the new, and ran none. No dra
 
 ## Two deaths in one generation
 
+From here on, an independent reading of the old test and the new gave each verdict. It ran none.
+
 | test | what changed | verdict |
 |---|---|---|
-| `mortals.py`, for `test_a_long_job_keeps_its_work_through_two_deaths_with_older_moments` | It failed in one of three runs side by side, with one salvage for two, and no work undone. A follower's death was armed while the leader's was still due, so both fell in one generation. Only a generation's own death is now armed. The deaths and the assertions are the same | awaits its independent check |
+| `mortals.py`, for `test_a_long_job_keeps_its_work_through_two_deaths_with_older_moments` | It failed in one of three runs side by side, with one salvage for two, and no work undone. A follower's death was armed while the leader's was still due, so both fell in one generation. Only a generation's own death is now armed. The deaths and the assertions are the same | As strict, by two independent readings: each listed death comes at the same point. No system test now has two deaths in one exchange, which this had by accident |
 
 ## Expired invites, a second member of etcd, and chains through an upgrade
 
 | test | what changed | verdict |
 |---|---|---|
-| test_polling: `test_a_date_that_has_passed_is_read_again...`, `test_a_date_has_passed_only_by_the_clock...` | Deleted with `Expiries`: no date ends the wait for an office. The expected failure beside them now asks a real `Watch`, and passes | awaits its independent check |
-| `test_status_says_why_each_box_is_not_at_work` | It also dismisses the office with the expired invite, which the job now awaits | awaits its independent check |
-| `test_a_revoked_machine_that_runs_its_old_data...` | Its three expected failures pass. Their etcd has three members where it had two, and the refusal has other words. They then start the real etcd too, which must be followed. The scene with two members stays as an expected failure. Each invite is rewritten to name the stolen member, as it would have when that was one | awaits its independent check |
-| `test_no_door_opens_for_a_withdrawn_or_reciting_model...` | Still two seeds of 40 steps, of which the first 12 are under a stand-in for 0.5.0. New names, holds and lost disks are drawn too, so the chains differ, and seed 4 replaces 7 so that every kind is seen. Seeds 0 to 11 all pass. `recover` and `--finish` may be cut short, `remove` is repeated only if it was, and a record must name every job that the office taught, lost ones too | awaits its independent check |
+| test_polling: `test_a_date_that_has_passed_is_read_again...`, `test_a_date_has_passed_only_by_the_clock...` | Deleted with `Expiries`: no date ends the wait for an office. The expected failure beside them now asks a real `Watch`, and passes | As strict: the class is gone, and no date is read. The former expected failure is stricter |
+| `test_status_says_why_each_box_is_not_at_work` | It also dismisses the office with the expired invite, which the job now awaits | As strict, for a changed rule |
+| `test_a_revoked_machine_that_runs_its_old_data...` | Its three expected failures pass. Their etcd has three members where it had two, and the refusal has other words. They then start the real etcd too, which must be followed. The scene with two members stays as an expected failure. Each invite is rewritten to name the stolen member, as it would have when that was one | **Looser** in its scene: it passes only with three members, and that of two is still open. Stricter in that the real etcd must then be followed |
+| `test_no_door_opens_for_a_withdrawn_or_reciting_model...` | Still two seeds of 40 steps, of which the first 12 are under a stand-in for 0.5.0. New names, holds and lost disks are drawn too, so the chains differ, and seed 4 replaces 7 so that every kind is seen. Seeds 0 to 11 all pass. `recover` and `--finish` may be cut short, `remove` is repeated only if it was, and a record must name every job that the office taught, lost ones too | Stricter in the kinds that it must see, and in the record. **Looser** in that only 28 of the 40 steps can remove or restore, and a finished `remove` is not run again, as test_removal still does |
 
 ## Company in rounds
 
 | test | what changed | verdict |
 |---|---|---|
-| test_rounds: `test_a_round_ends_without_a_pupil_that_has_gone...` | The office that has finished is called once more, as company for the one that came back | Awaits its independent check |
-| test_rounds: `test_the_pupils_of_a_round_stay...` | Replaced by `test_no_office_that_is_here_is_left_to_be_undone...`, in which nobody may be undone at all, and by `..._that_had_no_room_and_was_undone`, which has the old case | Awaits its independent check |
-| test_rounds: `test_only_an_office_with_wrong_answers...` | An office with right answers has rounds too, and the free-form one still has none | Awaits its independent check |
-| test_rounds: `test_rounds_that_only_do_harm...`; test_round_gains: `test_long_numbers...` | As they were before the second flat round was undone: three rounds for two, and the expected failure passes | Awaits its independent check |
-| test_learnt_answers | The offices that anchors must hold allow no round, or they would be pupils | Awaits its independent check |
-| test_round_pace: `test_short_shifts...`, an expected failure | Shifts of 33 s, since those of 40 s now pass by chance | Awaits its independent check |
-| `test_a_contradiction_is_named_and_holds_nobody_up` | Its limit is 300 s again, and both offices must be named | Awaits its independent check |
+| test_rounds: `test_a_round_ends_without_a_pupil_that_has_gone...` | The office that has finished is called once more, as company for the one that came back | As strict, for a changed rule. Only the order of the last three calls is no longer fixed |
+| test_rounds: `test_the_pupils_of_a_round_stay...` | Replaced by `test_no_office_that_is_here_is_left_to_be_undone...`, in which nobody may be undone at all, and by `..._that_had_no_room_and_was_undone`, which has the old case | Stricter. The old case was missing at first, and is back |
+| test_rounds: `test_only_an_office_with_wrong_answers...` | An office with right answers has rounds too, and the free-form one still has none | As strict: exact counts, for a changed rule |
+| test_rounds: `test_rounds_that_only_do_harm...`; test_round_gains: `test_long_numbers...` | As they were before the second flat round was undone: three rounds for two, and the expected failure passes | The first is a little **looser**, on purpose: one more harmful round is allowed. The second is stricter, with three more cases |
+| test_learnt_answers | The offices that anchors must hold allow no round, or they would be pupils | The same assertions, but a little **looser** in reach: they cover only offices that allow no round, and none that is left out for want of room |
+| test_round_pace: `test_short_shifts...`, an expected failure | Shifts of 33 s, since those of 40 s now pass by chance | As strict. Its workload is tuned to fail, so it may pass by chance again |
+| `test_a_contradiction_is_named_and_holds_nobody_up` | Its limit is 300 s again, and both offices must be named | Stricter: each office's last count must also be that of the job's model. The limit of 900 s, which had no entry, was **looser** while it stood, since nothing else bounds the rounds |
 
 ## Plain SGD's thin sums, and a stop's deadline
 
 | test | what changed | verdict |
 |---|---|---|
-| `altered_nodes.with_known_gradients` | It turns off the noise that SGD's thin sums now get, which would blur its counts. Those tests now also count through a checkpoint's and a salvage's step of such a sum | awaits its independent check |
-| `test_system_saved_sums.py`, `test_sigterm_and_revoke_undo_nothing`, `test_system_survivors.py` | They allowed or wanted a waiting sum in SGD's checkpoints, which was the bug. Now the weights alone must have each micro-batch | awaits its independent check |
-| `test_no_checkpoint_of_plain_sgd_sends_offices_a_sum_that_lacks_its_cover` | Deleted: it wanted no step at a checkpoint. `test_nor_under_plain_sgd...` attacks that step instead | awaits its independent check |
-| `benchmarks.record` | SGD has no exception from its checks of waiting sums. The tapped noise is taken out of SGD's change before that is undone | awaits its independent check |
-| `simulator/tier.py`, and seed 176 of `test_mixed_jobs.py` | Seconds in which all is saved, and a stop only waits for scorers that dropped out, no longer count against a drain's 25 s. That wait is documented, and the seed had no other fault. A new check holds every stop to 50 s, with no excuse for arrivals or a job's own ending | awaits its independent check |
-| `simulator/tier.py`, for seed 510 | A finished job that is resumed waits up to 60 s for its absent offices before it ends. That now counts as its last evaluation, and not as a drain: it has no trip to send | awaits its independent check |
-| `simulator/rounds.py`, for seed 1782 | A round may lag where there is no refresh. That is now read from each generation's settings, and no longer from the first's | awaits its independent check |
-| `test_system_last_merge.py`, `test_a_large_batch_gets_a_higher_rate...` | The first's stand-in for 0.5.0 also fills no sums. The second wanted twice the rate in a job of 57 versions, which was the bug, and now wants it in a long one | awaits its independent check |
-| `test_a_registry_that_takes_no_servers_writes_is_ridden_out` | Deleted again. It asked a function that the fix does not use, and had already been replaced by `test_a_leader_that_cannot_commit_makes_way_only_if_another_could` | awaits its independent check |
+| `altered_nodes.with_known_gradients` | It turns off the noise that SGD's thin sums now get, which would blur its counts. Those tests now also count through a checkpoint's and a salvage's step of such a sum | As strict: `benchmarks.record` and test_merge_leak keep the noise on |
+| `test_system_saved_sums.py`, `test_sigterm_and_revoke_undo_nothing`, `test_system_survivors.py` | They allowed or wanted a waiting sum in SGD's checkpoints, which was the bug. Now the weights alone must have each micro-batch | Stricter: no waiting sum may make up the count |
+| `test_no_checkpoint_of_plain_sgd_sends_offices_a_sum_that_lacks_its_cover` | Deleted: it wanted no step at a checkpoint. `test_nor_under_plain_sgd...` attacks that step instead | As strict, for a changed rule. No test bounds what the noise costs SGD's loss |
+| `benchmarks.record` | SGD has no exception from its checks of waiting sums. The tapped noise is taken out of SGD's change before that is undone | Stricter on waiting sums. **Looser** in that it takes the tapped noise on trust, whatever its size |
+| `simulator/tier.py`, and seed 176 of `test_mixed_jobs.py` | Seconds in which all is saved, and a stop only waits for scorers that dropped out, no longer count against a drain's 25 s. That wait is documented, and the seed had no other fault. A new check holds every stop to 50 s, with no excuse for arrivals or a job's own ending | **Looser** for a stop's idle seconds, which the new bound makes good. Neither bounds them in a diverged job, in a late scoring, or with nothing trained |
+| `simulator/tier.py`, for seed 510 | A finished job that is resumed waits up to 60 s for its absent offices before it ends. That now counts as its last evaluation, and not as a drain: it has no trip to send | **Looser**, with reason: this check no longer bounds that wait, in which no trip is out |
+| `simulator/rounds.py`, for seed 1782 | A round may lag where there is no refresh. That is now read from each generation's settings, and no longer from the first's | As strict: it also checks a job that gains a refresh later. No test shows that this check fires |
+| `test_system_last_merge.py`, `test_a_large_batch_gets_a_higher_rate...` | The first's stand-in for 0.5.0 also fills no sums. The second wanted twice the rate in a job of 57 versions, which was the bug, and now wants it in a long one | As strict. The first has the same assertions, and the second has exact rates on both sides of a changed rule |
+| `test_a_registry_that_takes_no_servers_writes_is_ridden_out` | Deleted again. It asked a function that the fix does not use, and had already been replaced by `test_a_leader_that_cannot_commit_makes_way_only_if_another_could` | As strict: its successor exists |
 
 ## Expected failures of the operator's tools that now pass
 
 | test | what changed | verdict |
 |---|---|---|
-| `test_release_0_4_0_either_refuses_a_snapshot...` | Replaced by `test_feedback_is_marked_only_once_no_office_can_go_back`, which goes from a server's greeting to both snapshots. Once the upgrade is finished, marks are stored under the old number as before | awaits its independent check |
-| `test_a_release_that_hangs_before_its_first_work...` | The client now runs under a stand-in for systemd, and three sound clients must stay. With no supervisor, nothing is taken back | awaits its independent check |
-| `test_a_resume_waits_for_under_half_a_minute...` | The same bound of 20 calls, with the gateway told that calls are slow. Renamed, since calls in other threads add to the time | awaits its independent check |
-| `test_finishing_an_upgrade_holds_the_heir...` | Real exports and fetches, where it had mocks | awaits its independent check |
+| `test_release_0_4_0_either_refuses_a_snapshot...` | Replaced by `test_feedback_is_marked_only_once_no_office_can_go_back`, which goes from a server's greeting to both snapshots. Once the upgrade is finished, marks are stored under the old number as before | Stricter in reach, since it goes end to end. **Looser** in its claim, which no longer covers snapshots after `--finish`, when none may go back |
+| `test_a_release_that_hangs_before_its_first_work...` | The client now runs under a stand-in for systemd, and three sound clients must stay. With no supervisor, nothing is taken back | Stricter under systemd. **Looser** in that the old scene, with no supervisor, is no longer tried. Processor time is mocked |
+| `test_a_resume_waits_for_under_half_a_minute...` | The same bound of 20 calls, with the gateway told that calls are slow. Renamed, since calls in other threads add to the time | As strict in calls. Its clock stands still, so no answer ages, which is the best case |
+| `test_finishing_an_upgrade_holds_the_heir...` | Real exports and fetches, where it had mocks | Stricter: five scenes, one of them a control |
 
 ## Unread verdicts beside an answer
 
@@ -606,10 +608,10 @@ None of these injects a fault.
 
 | test | what changed | verdict |
 |---|---|---|
-| `test_a_verdict_in_any_words...` | Replaced by `test_an_unread_yes_or_no...`, with more names and values. A row with `billable` is now held back, where it had to be taught | Read independently: looser in that, which is the fix's stated cost |
-| `test_the_facts_of_a_matter_rate_nothing`, `test_a_tick_box_about_something_else...` | Their chats now have `approved`, since such facts hold a row back without it | Read independently: looser, likewise |
-| `test_a_note_that_is_saved_anew_stays_if_nothing_of_its_format_has_come` | It keeps only the case in which no closed file has come. A new one of another format may be the moved file, so it now withdraws, as `test_a_running_office_sees_a_move...` requires | awaits its independent check |
-| `test_a_remark_is_no_better_answer...` | Five more cases. The sound "Great question! No reply is needed." is now held back, and is an expected failure | Read independently: a regression, kept since far fewer remarks are taught |
+| `test_a_verdict_in_any_words...` | Replaced by `test_an_unread_yes_or_no...`, with more names and values. A row with `billable` is now held back, where it had to be taught | Read independently: **looser** in that, which is the fix's stated cost. A yes is also no longer held back under every name: it is under `needs_rewrite`, and not under `partner_agrees` |
+| `test_the_facts_of_a_matter_rate_nothing`, `test_a_tick_box_about_something_else...` | Their chats now have `approved`, since such facts hold a row back without it | Read independently: **looser**, since `approved` lets any unread flag through |
+| `test_a_note_that_is_saved_anew_stays_if_nothing_of_its_format_has_come` | It keeps only the case in which no closed file has come. A new one of another format may be the moved file, so it now withdraws, as `test_a_running_office_sees_a_move...` requires | **Looser**: two of its three cases went, a new PDF and a program's hidden state file. That is the fix's stated cost |
+| `test_a_remark_is_no_better_answer...` | Five more cases, one of them a former expected failure. The sound "Great question! No reply is needed." is now held back, and is an expected failure | Read independently: **looser**. It is a regression, kept since far fewer remarks are taught |
 
 ## Checks in pieces, and the cells of tables
 
@@ -619,3 +621,20 @@ None is a fault test. The independent test of answers read them, and found each 
 |---|---|
 | `test_an_office_with_more_chats_than_a_check_has_room_for_is_not_called_learnt` | Its assertion is now of the first piece, in `test_an_office_of_thousands_is_learnt_once_each_chat_has_been_asked_once`. |
 | Three of `test_vouching.py`, and `test_labels_among_long_notes_give_only_their_share` | They had a grid for labels, and now have labels that follow from a word. `test_so_is_one_in_which_that_release_held_out_cells` keeps the older draw of a grid. |
+
+## Other changes since eea17814
+
+Edits that only follow a new name, add a case or take away the mark of an expected failure are left out.
+
+| test | what changed | verdict |
+|---|---|---|
+| `tests/wire/test_tls_records.py` | Deleted with `wire/records.py` | As strict: the code that it tested is gone |
+| `test_just_the_merges_that_are_saved...` | SGD's case passes. The other expected failure is now a tier that fills no sums, and not any unfinished upgrade | As strict: test_last_release shows that an unfinished upgrade fills them |
+| `test_a_stop_keeps_its_deadline...` | It passes, and the job must then end complete and scored | Stricter |
+| `test_an_answer_that_was_undone_is_found_among_thousands` | It passes, in four cases, by a check's last piece. The earlier doubt is 0.001, where it was 0.1 | Stricter |
+| `tests/checks.py` | `check` gives the first piece, and has empty lessons where it had none | As strict: the same bound |
+| `test_a_rating_in_another_file_holds_back...` | It passes, in six cases. The report must name the rating, where it had to name a skipped file | Stricter: the other answer must be taught |
+| `test_a_no_under_any_name...` | The expected failure is now a case of `test_an_unread_yes_or_no...` | Stricter |
+| `test_a_running_office_sees_a_move...` | Three more names, of which two share nothing with the old one. They cover `test_a_file_that_grew_is_known_by_its_birth...`, which was added and deleted since | Stricter |
+| `test_offices_that_return_late_from_a_resume...` | A third case takes text back in the round that is cut short | Stricter: the old cases stay |
+| `test_an_office_notices_a_base_that_was_replaced...`; test_rehearsal's gradient | Real options and settings for the first, and the second's model is declared an assistant | As strict: the same assertions |
