@@ -6,7 +6,7 @@
 
 **Fix.** One whose last check was mostly right is held to the weights with which the round's generation began.
 
-**Test.** `test_a_pupil_that_goes_in_mid_round_is_held_to_the_answers_that_it_had_right`.
+**Test.** `test_a_pupil_that_goes_in_mid_round_is_held_to_the_answers_that_it_had_right`. On real nodes, one run of that case then left 1 of the 10 wrong, and 3 of 5 in a new wording.
 
 **Cost.** Such a pupil that had a few wrong keeps no gain of that round.
 
