@@ -171,6 +171,15 @@ def test_a_rating_in_another_file_holds_back_the_answer_of_its_id(office, name, 
     assert f"{name} has a rating of its id" in str(snapshot.report)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only known names of an id are joined"
+)
+def test_so_does_a_rating_that_calls_the_id_otherwise(office):
+    rows = [{"id": n, "prompt": f"When is reply {n} due?", "completion": "Soon."} for n in (7, 8)]
+    (office.write(rows) / "ratings.csv").write_text("log_id,rating\n7,bad\n8,good")
+    assert "reply 7" not in shown(office, office.prepare(rows, KEEP_NAMES))
+
+
 def test_a_dealt_corpus_obeys_the_rows_that_are_held_back(tmp_path):
     rows = [{"id": n, "prompt": f"Is {n} due?", "completion": "Soon."} for n in (6, 7, 8)]
     rows.append(rows[0] | {"id": 9, "would_send": False})
