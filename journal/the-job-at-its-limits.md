@@ -84,9 +84,35 @@ All 100 offices that had only the second round learnt all. Of the 296 small ones
 
 The two rounds took 40 minutes, so the target of 30 is **missed** on this small model already. At the main job's size their 1,050 steps would take 1.9 hours, at the 6.4 s above.
 
+## The same, with company
+
+One run at ea24239a, on 16 servers and 12 offices' machines of 8 cores, which cost 300 core-hours. **It ended by itself as complete, with no doubt and a clean audit,** after 73 minutes, where the servers' peak allows 4. Slow servers sat out and came back seven times.
+
+| round | offices, with company | steps | trips | minutes | prose's loss after it, from 3.387 |
+|---|---|---|---|---|---|
+| None | | | | | 3.147, in mid-pass |
+| 1, in mid-pass | 301 | 591 | 10,604 | 25 | 3.203 |
+| 2, near the pass's end | 397 | 436 | 6,099 | 14 | 3.156 |
+| 3 | 400 | 404 | 4,879 | 14 | 3.160 |
+| 4 | 87 | 177 | 1,071 | 5 | 3.159 |
+
+| asked in stock `transformers`, in a new wording | facts right | offices that are learnt | of those, with a wrong one |
+|---|---|---|---|
+| After round 3 | 97.3% | 399 | 23 |
+| The model that was handed over | **98.4%** | 400 | 18 |
+
+The bar of 90% is met. The export was not asked in the taught wordings. Four things are not met, or got worse:
+
+- **The 18 offices are not named,** since a check has only the office's own wordings.
+- **Passes.** The rounds' answer tokens over one pass's, and one for the main pass, give 15.3 in all. The small offices had a median of 13, and the four large ones 25 to 33.
+- **Time.** The rounds took 57 minutes, for a target of 30. Lanes were busy half of the time, so a round is bound by its steps of about 2 s, and not by arithmetic. Each change of phase also left 34 to 61 s with no trip.
+- **Prose** ended at 3.159, where the first run had 3.120, and no better than before the first round. The rate was also halved between the two runs, so the cause is not known.
+
+`benchmarks.ask`, at a low priority, shared one of the offices' machines for the first half of round 4.
+
 ## The projection
 
-[The earlier arithmetic](time-to-quality.md), with 7.7 trips a second: 0.14 of 2.01M trips take 10.2 hours, scoring 0.3, and the start and the end 0.2. With those two rounds that is **12.6 hours.** It assumes no fault, no further round, and that a 1.3B model needs as many steps as the small one.
+[The earlier arithmetic](time-to-quality.md), with 7.7 trips a second: 0.14 of 2.01M trips take 10.2 hours, scoring 0.3, and the start and the end 0.2. The four rounds' 1,608 steps take 2.9 more at 6.4 s each, which makes **13.6 hours.** It assumes no fault, and that a 1.3B model needs as many steps as the small one.
 
 ## The whole table of 7a271b08
 

@@ -60,3 +60,5 @@ The test is `test_a_round_looks_mostly_at_idle_offices_answers_and_at_each_in_tu
 ## What the fix broke
 
 The independent test of answers found both. A round that was cut short asked for the last check of a pupil that had just taken text back, and had none: `test_offices_that_return_late...` has that case. And `accept` said that chats are repeated only if the office's own are not learnt.
+
+At full size, [the export then gave 98.4%](../the-job-at-its-limits.md#the-same-with-company).
